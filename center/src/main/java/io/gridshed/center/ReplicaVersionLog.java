@@ -1,17 +1,21 @@
 package io.gridshed.center;
 
-import com.google.protobuf.ByteString;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.results.VersionLog;
 import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import java.util.List;
 import java.util.Optional;
 
-/** Keeps the result versions in the center's log, as its extension. */
+/** Keeps the result versions in the center's log. */
 record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     @Override
-    public byte[] appendEntry(byte[] entry) {
-        return replica.appendEntry(CenterEntry.newBuilder().setExtension(ByteString.copyFrom(entry)));
+    public ResultEntryOutcome appendEntry(EventVersionEntry entry) {
+        byte[] outcome = replica.appendEntry(CenterEntry.newBuilder().setResultVersion(entry));
+        return parseMessage(ResultEntryOutcome.parser(), outcome, "The outcome for event_id=" + entry.getEventId());
     }
 
     @Override

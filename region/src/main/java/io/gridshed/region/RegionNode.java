@@ -69,12 +69,12 @@ public final class RegionNode {
                     resultStore,
                     adapters.openReadingsStorage(context, control.getLog()));
             closer.register(readings::close);
-            RegionResults results = RegionResults.startResults(
-                    context, control, readings.getSource(), readings.getResultsLog(), resultStore);
+            RegionResults results =
+                    RegionResults.startResults(context, control, readings.getSource(), readings.getLog(), resultStore);
             closer.register(results::close);
             services.addAll(readings.createServices());
             services.add(results.getService());
-            logs.put(LogKind.READINGS.getLogName(), readings.getResultsLog());
+            logs.put(LogKind.READINGS.getLogName(), readings.getLog());
             readingSink = readings.getSink();
         } else {
             var relay = new UploadRelay(context, control);

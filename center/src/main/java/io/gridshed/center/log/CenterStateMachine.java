@@ -4,12 +4,12 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PageStore;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.task.TimedWaiter;
 import java.io.BufferedInputStream;
@@ -33,7 +33,7 @@ public final class CenterStateMachine implements StateMachine {
     private static final String SNAPSHOT_FILE_NAME = "center.pb";
     private static final int BUFFER_BYTES = 1 << 20;
 
-    private final CenterExtension extension;
+    private final ResultVersionChains resultVersions;
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition changed = lock.newCondition();
 
@@ -44,14 +44,15 @@ public final class CenterStateMachine implements StateMachine {
     private final Supplier<PageStore> createPageStore;
     private CenterState state;
 
-    public CenterStateMachine(CenterExtension extension) {
-        this(extension, TimedWaiter.SYSTEM, () -> PageStore.IN_MEMORY);
+    public CenterStateMachine(ResultVersionChains resultVersions) {
+        this(resultVersions, TimedWaiter.SYSTEM, () -> PageStore.IN_MEMORY);
     }
 
     /** @param createPageStore is called for the first state, and for each restored snapshot */
-    public CenterStateMachine(CenterExtension extension, TimedWaiter waiter, Supplier<PageStore> createPageStore) {
+    public CenterStateMachine(
+            ResultVersionChains resultVersions, TimedWaiter waiter, Supplier<PageStore> createPageStore) {
         this.createPageStore = createPageStore;
-        this.extension = extension;
+        this.resultVersions = resultVersions;
         this.waiter = waiter;
         state = createState();
     }
@@ -90,7 +91,7 @@ public final class CenterStateMachine implements StateMachine {
                     throw new EOFException(file + " ends before its last record");
                 }
                 restored.restoreRecord(record);
-            } while (!record.hasExtension());
+            } while (!record.hasResultVersions());
         }
         readState(_ -> {
             conditionsByRequestId.values().forEach(Condition::signalAll);
@@ -131,7 +132,7 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     private CenterState createState() {
-        var created = new CenterState(extension, createPageStore.get());
+        var created = new CenterState(resultVersions, createPageStore.get());
         created.getOutbox()
                 .setConfirmationListener(
                         requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));

@@ -1,7 +1,5 @@
 package io.gridshed.center.results;
 
-import static io.gridshed.core.format.StoredMessages.parseMessage;
-
 import com.google.common.collect.Iterables;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.results.EventManifest;
@@ -15,7 +13,6 @@ import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.proto.EventVersionEntry;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.results.RegionResultsClient;
 import io.gridshed.server.results.ResultEncoding;
@@ -160,10 +157,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         version.regions()
                 .forEach(
                         regional -> entry.addRegionalManifests(regional.signed().toProto()));
-        byte[] outcome = log.appendEntry(entry.build().toByteArray());
-        return parseMessage(ResultEntryOutcome.parser(), outcome, "The outcome for event_id=" + manifest.eventId())
-                .getRejection()
-                .isEmpty();
+        return log.appendEntry(entry.build()).getRejection().isEmpty();
     }
 
     static PublishedManifest<EventManifest> parseEventManifest(EventVersionEntry entry) {

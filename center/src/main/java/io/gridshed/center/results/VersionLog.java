@@ -1,12 +1,14 @@
 package io.gridshed.center.results;
 
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import java.util.List;
 import java.util.Optional;
 
 /** What the result subsystem needs of the center's replicated log. Calls block, and fail without a quorum. */
 public interface VersionLog {
-    /** Commits an entry for {@link io.gridshed.core.results.ResultVersionChains}, and returns its outcome. */
-    byte[] appendEntry(byte[] entry);
+    /** Commits a version, which may be rejected. */
+    ResultEntryOutcome appendEntry(EventVersionEntry entry);
 
     /** Returns once this node has applied everything that was committed before the call. */
     void awaitBarrier();

@@ -309,7 +309,7 @@ class ReadingsCommandTest {
     /** Returns the energy of the first three intervals, with null for a missing reading. */
     private static List<Integer> readValues(String deviceId) {
         int device = control.getState().getRegistry().findDeviceIndex(deviceId);
-        long cut = readings.getResultsLog().readBarrier().join();
+        long cut = readings.getLog().readBarrier().join();
         ReadingBlock block = readings.getSource()
                 .readBlock(new ReadingQuery(
                         cut,

@@ -1,6 +1,7 @@
 package io.gridshed.cli.results;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
@@ -12,6 +13,9 @@ import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.EventVersionSnapshot;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.DurableFiles;
@@ -45,8 +49,11 @@ final class FeederResultsBenchmark {
 
     private record CenterLog(ReplicatedLog log) implements VersionLog {
         @Override
-        public byte[] appendEntry(byte[] entry) {
-            return log.appendEntry(entry).join().result();
+        public ResultEntryOutcome appendEntry(EventVersionEntry entry) {
+            return parseMessage(
+                    ResultEntryOutcome.parser(),
+                    log.appendEntry(entry.toByteArray()).join().result(),
+                    "The outcome");
         }
 
         @Override
@@ -73,18 +80,19 @@ final class FeederResultsBenchmark {
     private record ChainsStateMachine(ResultVersionChains chains) implements StateMachine {
         @Override
         public byte[] applyEntry(long index, byte[] entry) {
-            return chains.applyEntry(entry);
+            return chains.applyEntry(parseMessage(EventVersionEntry.parser(), entry, "The entry"))
+                    .toByteArray();
         }
 
         @Override
         public StateMachine.Snapshot captureSnapshot() {
-            byte[] snapshot = chains.captureSnapshot();
+            byte[] snapshot = chains.captureSnapshot().toByteArray();
             return directory -> Files.write(directory.resolve("chains"), snapshot);
         }
 
         @Override
         public void restoreSnapshot(Path directory) throws IOException {
-            chains.restoreSnapshot(Files.readAllBytes(directory.resolve("chains")));
+            chains.restoreSnapshot(EventVersionSnapshot.parseFrom(Files.readAllBytes(directory.resolve("chains"))));
         }
     }
 
@@ -168,7 +176,7 @@ final class FeederResultsBenchmark {
     private static ReplicatedLog startVoter(NodeContext context, FeederRegion region, Closer closer)
             throws IOException {
         ResultStore store = ResultStore.openStore(context);
-        ReplicatedLog log = startLog(context, LogKind.READINGS, store, closer);
+        ReplicatedLog log = startLog(context, LogKind.READINGS, new ResultsOnlyStateMachine(store), closer);
         RegionResults results = RegionResults.startResults(context, region, region, log, store);
         closer.register(results::close);
         closer.register(RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);

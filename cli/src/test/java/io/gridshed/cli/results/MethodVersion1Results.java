@@ -112,6 +112,6 @@ final class MethodVersion1Results {
     }
 
     private static long appendEntry(SimulatedRegion region, RegionResultEntry.Builder entry) {
-        return region.log.appendEntry(entry.build().toByteArray()).join().index();
+        return region.appendResultEntry(entry);
     }
 }

@@ -23,6 +23,8 @@ import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.results.proto.EventVersionEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.server.auth.TokenAuthority;
@@ -205,8 +207,8 @@ final class ResultCluster implements AutoCloseable {
     /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
     private record MemoryVersionLog(ResultVersionChains chains, List<String> regionNames) implements VersionLog {
         @Override
-        public synchronized byte[] appendEntry(byte[] entry) {
-            byte[] outcome = chains.applyEntry(entry);
+        public synchronized ResultEntryOutcome appendEntry(EventVersionEntry entry) {
+            ResultEntryOutcome outcome = chains.applyEntry(entry);
             chains.restoreSnapshot(chains.captureSnapshot());
             return outcome;
         }

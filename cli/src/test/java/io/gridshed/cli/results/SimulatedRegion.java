@@ -32,6 +32,7 @@ import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.InMemoryLog;
 import java.time.Duration;
@@ -102,7 +103,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     SimulatedRegion(String name, ResultStore store) {
         this.name = name;
         this.store = store;
-        log = new InMemoryLog(store);
+        log = new InMemoryLog(new ResultsOnlyStateMachine(store));
         applyEntry(entry -> entry.setInitializeCellId(name));
         applyChange(change ->
                 change.setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(1)));
@@ -191,13 +192,20 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
         applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
     }
 
+    /** Returns the entry's log index. */
+    long appendResultEntry(RegionResultEntry.Builder entry) {
+        return log.appendEntry(ReadingsStateMachine.createEntry()
+                        .setResult(entry)
+                        .build()
+                        .toByteArray())
+                .join()
+                .index();
+    }
+
     /** Takes a log index for the readings, with an entry that the result store rejects. */
     synchronized void addReadings(List<Reading> batch) {
-        byte[] placeholder = RegionResultEntry.newBuilder()
-                .setAddPart(AddPart.newBuilder().setAttemptId(-1))
-                .build()
-                .toByteArray();
-        long logIndex = log.appendEntry(placeholder).join().index();
+        long logIndex = appendResultEntry(
+                RegionResultEntry.newBuilder().setAddPart(AddPart.newBuilder().setAttemptId(-1)));
         batch.forEach(reading -> readings.add(new LoggedReading(logIndex, reading)));
     }
 

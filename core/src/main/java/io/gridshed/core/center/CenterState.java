@@ -1,7 +1,6 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.Streams;
-import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
@@ -22,6 +21,7 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +39,7 @@ public final class CenterState {
     static final String RESTORE_ACTION = "restore_backup";
     private static final byte[] NO_RESULT = {};
 
-    private final CenterExtension extension;
+    private final ResultVersionChains resultVersions;
     private final RecordMap<Decision> decisions;
     private final AuditLog auditLog;
     private final EventTable events = new EventTable();
@@ -57,13 +57,13 @@ public final class CenterState {
     private final RestrictionTable restrictions;
     private final Enrollment enrollment;
 
-    public CenterState(CenterExtension extension) {
-        this(extension, PageStore.IN_MEMORY);
+    public CenterState(ResultVersionChains resultVersions) {
+        this(resultVersions, PageStore.IN_MEMORY);
     }
 
     /** @param store receives the decisions, audit records and restrictions */
-    public CenterState(CenterExtension extension, PageStore store) {
-        this.extension = extension;
+    public CenterState(ResultVersionChains resultVersions, PageStore store) {
+        this.resultVersions = resultVersions;
         decisions = new RecordMap<>(store, Decision.parser(), Decision::getRequestId);
         auditLog = new AuditLog(store);
         coverage = new RestrictionCoverage(directory, store);
@@ -125,8 +125,8 @@ public final class CenterState {
             case IMPORT_DEVICES -> {
                 return enrollment.importDevices(entry.getImportDevices()).toByteArray();
             }
-            case EXTENSION -> {
-                return extension.applyEntry(entry.getExtension().toByteArray());
+            case RESULT_VERSION -> {
+                return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
             }
             case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
@@ -163,9 +163,7 @@ public final class CenterState {
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
                 wrapAll(decisions.createSnapshot(), SnapshotRecord.Builder::setDecision),
                 wrapAll(auditLog.createSnapshot(), SnapshotRecord.Builder::setAuditRecord),
-                wrapAll(
-                        List.of(ByteString.copyFrom(extension.captureSnapshot())),
-                        SnapshotRecord.Builder::setExtension));
+                wrapAll(List.of(resultVersions.captureSnapshot()), SnapshotRecord.Builder::setResultVersions));
     }
 
     /** Restores the next record of a snapshot, into a state that has applied no entry. */
@@ -190,7 +188,7 @@ public final class CenterState {
             case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
             case DECISION -> decisions.putRecord(record.getDecision());
             case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
-            case EXTENSION -> extension.restoreSnapshot(record.getExtension().toByteArray());
+            case RESULT_VERSIONS -> resultVersions.restoreSnapshot(record.getResultVersions());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The snapshot record has no known content");
         }
     }

@@ -1,10 +1,8 @@
 package io.gridshed.core.results;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.ImmutableList;
-import io.gridshed.core.center.CenterExtension;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.EventVersionSnapshot;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
@@ -13,15 +11,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The part of the center's state machine that holds every event's chain of result versions. Thread-safe. */
-public final class ResultVersionChains implements CenterExtension {
+public final class ResultVersionChains {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
 
     private final NavigableMap<String, ImmutableList<EventVersionEntry>> versionsByEventId = new TreeMap<>();
 
-    /** Applies an {@link EventVersionEntry}, and returns a {@link ResultEntryOutcome}. */
-    @Override
-    public synchronized byte[] applyEntry(byte[] entry) {
-        EventVersionEntry version = parseMessage(EventVersionEntry.parser(), entry, "A result entry");
+    /** Appends {@code version} to its chain, unless its previous hash is not the newest. */
+    public synchronized ResultEntryOutcome applyEntry(EventVersionEntry version) {
         List<EventVersionEntry> versions = getVersions(version.getEventId());
         String newestHash = versions.isEmpty()
                 ? ""
@@ -32,7 +28,7 @@ public final class ResultVersionChains implements CenterExtension {
         } else {
             outcome.setRejection("previous_hash=" + version.getPreviousHash() + " is not the newest, " + newestHash);
         }
-        return outcome.build().toByteArray();
+        return outcome.build();
     }
 
     /** Returns the versions of an event, oldest first. */
@@ -47,16 +43,13 @@ public final class ResultVersionChains implements CenterExtension {
                 .toList();
     }
 
-    @Override
-    public synchronized byte[] captureSnapshot() {
+    public synchronized EventVersionSnapshot captureSnapshot() {
         var snapshot = EventVersionSnapshot.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION);
         versionsByEventId.values().forEach(snapshot::addAllVersions);
-        return snapshot.build().toByteArray();
+        return snapshot.build();
     }
 
-    @Override
-    public synchronized void restoreSnapshot(byte[] bytes) {
-        EventVersionSnapshot snapshot = parseMessage(EventVersionSnapshot.parser(), bytes, "The result snapshot");
+    public synchronized void restoreSnapshot(EventVersionSnapshot snapshot) {
         checkState(
                 snapshot.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
                 "The result snapshot has the unsupported format_version=%s",

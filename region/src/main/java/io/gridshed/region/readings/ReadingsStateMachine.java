@@ -38,7 +38,7 @@ import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Applies the readings log to the store, and passes the entries of the results state machine on to it. */
+/** Applies the readings log to the reading store and the result versions. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 3);
     private static final int SNAPSHOT_VERSION = 2;
@@ -49,13 +49,13 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     private final ReadingGrid grid;
     private final ReadingStore store;
-    private final StateMachine results;
+    private final ResultState results;
     private final RetentionPins pins;
     private final ChangeIndex changes;
     private final ReadingOutbox outbox = new ReadingOutbox();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
-    public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, StateMachine results, RetentionPins pins) {
+    public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, ResultState results, RetentionPins pins) {
         this.grid = grid;
         this.store = store;
         this.results = results;
@@ -63,7 +63,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         changes = new ChangeIndex(grid);
     }
 
-    static ReadingsEntry.Builder createEntry() {
+    public static ReadingsEntry.Builder createEntry() {
         return ReadingsEntry.newBuilder().setFormatVersion(ENTRY_FORMAT.currentVersion());
     }
 
@@ -87,8 +87,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 outbox.addBatch(
                         entry.getAddToOutbox().toBuilder().setLogIndex(index).build());
             case REMOVE_FROM_OUTBOX -> outbox.removeBatches(entry.getRemoveFromOutbox());
-            case RESULTS_ENTRY -> {
-                return results.applyEntry(index, entry.getResultsEntry().toByteArray());
+            case RESULT -> {
+                return results.applyEntry(index, entry.getResult()).toByteArray();
             }
             case COMMAND_NOT_SET -> throw new IllegalStateException("Readings log index=" + index + " has no command");
         }

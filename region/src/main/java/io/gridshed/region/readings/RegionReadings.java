@@ -10,7 +10,6 @@ import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.server.task.TaskRunner;
@@ -41,7 +40,7 @@ public final class RegionReadings implements AutoCloseable {
             NodeContext context,
             ControlPlane control,
             RegionObservations observations,
-            StateMachine results,
+            ResultState results,
             RetentionPins pins,
             ReadingsStorage storage) {
         this.control = control;
@@ -65,16 +64,12 @@ public final class RegionReadings implements AutoCloseable {
                 .gauge("gridshed.readings.outbox.bytes", stateMachine.getOutbox(), ReadingOutbox::getSizeBytes);
     }
 
-    /**
-     * Starts the log, which restores the store, and the background tasks.
-     *
-     * @param results receives the entries of {@link #getResultsLog}
-     */
+    /** Starts the log, which restores the store and {@code results}, and the background tasks. */
     public static RegionReadings startReadings(
             NodeContext context,
             ControlPlane control,
             RegionObservations observations,
-            StateMachine results,
+            ResultState results,
             RetentionPins pins,
             ReadingsStorage storage) {
         var readings = new RegionReadings(context, control, observations, results, pins, storage);
@@ -96,8 +91,8 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     /** Returns the readings log, for status, leadership and membership, and for the entries of results. */
-    public ReplicatedLog getResultsLog() {
-        return new ResultsLog(log);
+    public ReplicatedLog getLog() {
+        return log;
     }
 
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */

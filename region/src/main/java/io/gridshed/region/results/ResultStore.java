@@ -17,6 +17,7 @@ import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.results.proto.StoredVersion;
 import io.gridshed.core.results.proto.TimeRange;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.region.readings.ResultState;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.NodeContext;
 import java.io.BufferedInputStream;
@@ -37,13 +38,13 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The result versions of a region, as a state machine of its readings log.
+ * The result versions of a region, as a part of the state of its readings log.
  *
  * <p>The parts of the one open attempt stay in memory, and become a file only when their manifest applies, so no
  * version is ever partly visible. Files are not synced: the log and its snapshots rebuild them at every start. Any
  * thread may read.
  */
-public final class ResultStore implements StateMachine, RetentionPins {
+public final class ResultStore implements ResultState, RetentionPins {
     /** No input of a result is earlier than this before its window: the look-back, and a margin for whole days. */
     static final long MAX_INPUT_AGE_MILLIS =
             Duration.ofDays(VerificationParameters.MAX_LOOK_BACK_DAYS + 2).toMillis();
@@ -104,9 +105,8 @@ public final class ResultStore implements StateMachine, RetentionPins {
     }
 
     @Override
-    public byte[] applyEntry(long index, byte[] bytes) {
+    public ResultEntryOutcome applyEntry(long index, RegionResultEntry entry) {
         try {
-            RegionResultEntry entry = RegionResultEntry.parseFrom(bytes);
             String rejection = switch (entry.getKindCase()) {
                 case BEGIN_ATTEMPT -> {
                     replaceAttempt(index);
@@ -123,17 +123,14 @@ public final class ResultStore implements StateMachine, RetentionPins {
                 }
                 case KIND_NOT_SET -> throw new InvalidProtocolBufferException("Unknown kind of entry");
             };
-            return ResultEntryOutcome.newBuilder()
-                    .setRejection(rejection)
-                    .build()
-                    .toByteArray();
+            return ResultEntryOutcome.newBuilder().setRejection(rejection).build();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot apply the result entry at index=" + index, e);
         }
     }
 
     @Override
-    public Snapshot captureSnapshot() {
+    public StateMachine.Snapshot captureSnapshot() {
         List<PublishedVersion> versions = List.copyOf(versionsInLogOrder);
         List<AddPart> parts = List.copyOf(openParts.values());
         RegionResultSnapshot.Builder state = RegionResultSnapshot.newBuilder()

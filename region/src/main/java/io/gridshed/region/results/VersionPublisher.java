@@ -22,6 +22,7 @@ import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.NodeRuntime;
@@ -322,7 +323,11 @@ final class VersionPublisher implements AutoCloseable {
 
     /** Returns a future of the entry's index, which fails if the store rejects the entry. */
     private CompletableFuture<Long> appendEntry(RegionResultEntry.Builder entry) {
-        return log.appendEntry(entry.build().toByteArray()).thenApply(VersionPublisher::getAcceptedIndex);
+        return log.appendEntry(ReadingsStateMachine.createEntry()
+                        .setResult(entry)
+                        .build()
+                        .toByteArray())
+                .thenApply(VersionPublisher::getAcceptedIndex);
     }
 
     private static long getAcceptedIndex(AppliedEntry applied) {

@@ -1,28 +1,32 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Stands in for the results state machine. It keeps its last entry and returns the entry's index. */
-final class LastEntryStateMachine implements StateMachine {
-    byte[] lastEntry = {};
+/** Stands in for the result versions. It keeps its last entry, and returns the entry's index as the rejection. */
+final class LastEntryStateMachine implements ResultState {
+    RegionResultEntry lastEntry = RegionResultEntry.getDefaultInstance();
 
     @Override
-    public byte[] applyEntry(long index, byte[] entry) {
+    public ResultEntryOutcome applyEntry(long index, RegionResultEntry entry) {
         lastEntry = entry;
-        return new byte[] {(byte) index};
+        return ResultEntryOutcome.newBuilder()
+                .setRejection(Long.toString(index))
+                .build();
     }
 
     @Override
-    public Snapshot captureSnapshot() {
-        byte[] entry = lastEntry;
+    public StateMachine.Snapshot captureSnapshot() {
+        byte[] entry = lastEntry.toByteArray();
         return target -> Files.write(target.resolve("entry"), entry);
     }
 
     @Override
     public void restoreSnapshot(Path source) throws IOException {
-        lastEntry = Files.readAllBytes(source.resolve("entry"));
+        lastEntry = RegionResultEntry.parseFrom(Files.readAllBytes(source.resolve("entry")));
     }
 }

@@ -22,12 +22,13 @@ import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.UploadEntry;
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.replication.InMemoryLog;
-import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.SystemTimeSource;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -192,8 +193,16 @@ class ReadingsLogTest {
         uploadChunk(0, createChunk(-1, 1, 2));
         appendEntry(ReadingsStateMachine.createEntry().setExpireBeforeMillis(toMillis(0)));
         long cut = correctChunk("first", createChunk(1, 3));
-        assertThat(new ResultsLog(log).appendEntry(new byte[] {42}).join().result())
-                .containsExactly((byte) (cut + 1));
+        var resultEntry = RegionResultEntry.newBuilder()
+                .setReleaseEvidenceBeforeMillis(42)
+                .build();
+        byte[] outcome = log.appendEntry(ReadingsStateMachine.createEntry()
+                        .setResult(resultEntry)
+                        .build()
+                        .toByteArray())
+                .join()
+                .result();
+        assertThat(ResultEntryOutcome.parseFrom(outcome).getRejection()).isEqualTo(Long.toString(cut + 1));
         var restoredResults = new LastEntryStateMachine();
         ReadingsStateMachine restored = createStateMachine(GRID, restoredResults);
         Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
@@ -204,21 +213,17 @@ class ReadingsLogTest {
         assertThatThrownBy(() -> readInterval(restored, cut, -1)).isInstanceOf(ReadingsExpiredException.class);
         assertThat(restored.getLastChangeIndex(toMillis(0), toMillis(3))).isEqualTo(cut);
         assertThat(restored.listCorrections()).isEqualTo(readings.listCorrections());
-        assertThat(restoredResults.lastEntry).containsExactly(42);
+        assertThat(restoredResults.lastEntry).isEqualTo(resultEntry);
         assertThatThrownBy(
                         () -> createStateMachine(new ReadingGrid(60), results).restoreSnapshot(snapshot))
                 .hasMessageContaining("reading_interval_s=300");
     }
 
-    private ReadingsStateMachine createStateMachine(ReadingGrid grid, StateMachine resultsStateMachine)
-            throws IOException {
+    private ReadingsStateMachine createStateMachine(ReadingGrid grid, ResultState resultState) throws IOException {
         stores.add(new SegmentStore(
                 directory.resolve("store" + stores.size()), grid, 1 << 20, Throwable::printStackTrace));
         return new ReadingsStateMachine(
-                grid,
-                stores.getLast(),
-                resultsStateMachine,
-                (start, end) -> start <= pinnedMillis && pinnedMillis < end);
+                grid, stores.getLast(), resultState, (start, end) -> start <= pinnedMillis && pinnedMillis < end);
     }
 
     private long uploadChunk(int device, ReadingChunk chunk) {

@@ -8,7 +8,6 @@ import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
-import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.results.proto.TimeRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +22,7 @@ class ResultStoreTest {
     @TempDir
     private Path directory;
 
-    private final List<byte[]> entries = new ArrayList<>();
+    private final List<RegionResultEntry> entries = new ArrayList<>();
     private ResultStore store;
 
     @BeforeEach
@@ -128,9 +127,8 @@ class ResultStoreTest {
 
     /** Returns the rejection, or the empty string. */
     private String appendEntry(RegionResultEntry.Builder entry) throws IOException {
-        entries.add(entry.build().toByteArray());
-        return ResultEntryOutcome.parseFrom(store.applyEntry(entries.size(), entries.getLast()))
-                .getRejection();
+        entries.add(entry.build());
+        return store.applyEntry(entries.size(), entries.getLast()).getRejection();
     }
 
     private void applyEntries(ResultStore replica, int afterIndex, int lastIndex) {
