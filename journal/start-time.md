@@ -41,7 +41,8 @@ ready after 5.0 s. Of that, 0.9 s was the replay of two events.
 indexes are rebuilt in parallel. Storing them would double the file, which a cold disk must read, and would fix the hash function.
 
 **Bounded replay.** Entry counts and bytes say little about the cost of a replay: a cancel is 100 bytes and changes a million shadows. A log now also takes a snapshot
-when its entries have taken 0.5 s to apply, at most every two minutes. Its gain was not measured alone.
+when its entries have taken 0.5 s to apply, at most every two minutes. Its gain was not measured alone. The first version started the snapshot with the next entry,
+which at 5M devices was during an event's first pushes. It now waits until no costly entry has come for 4 s.
 
 **Connections.** A host without power drops SYN packets, and TCP's delay between them doubles to 16 s, so attempts now end after 2 s. The clock's connections to
 other sites open while the log catches up. Neither was measured alone.

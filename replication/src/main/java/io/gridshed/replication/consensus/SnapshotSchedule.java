@@ -18,6 +18,11 @@ public final class SnapshotSchedule {
 
     private static final Duration MIN_COST_INTERVAL = Duration.ofMinutes(2);
 
+    /** An entry that takes this long has changed many devices, whose pushes a snapshot would delay. */
+    private static final Duration COSTLY_ENTRY_DURATION = Duration.ofMillis(20);
+
+    private static final Duration COSTLY_ENTRY_GAP = Duration.ofSeconds(4);
+
     private final LogOptions.Tuning tuning;
     private final Ticker ticker;
     private final Deque<Long> previousSnapshotIndexes = new ArrayDeque<>();
@@ -25,6 +30,7 @@ public final class SnapshotSchedule {
     private long entryBytes;
     private long previousIntervalBytes;
     private long applyNanos;
+    private long lastCostlyEntryNanos;
     private long intervalStartNanos;
     private long lastBulkEntryNanos;
     private boolean isRequested;
@@ -34,11 +40,29 @@ public final class SnapshotSchedule {
         this.tuning = tuning;
         this.ticker = ticker;
         lastBulkEntryNanos = ticker.read();
+        lastCostlyEntryNanos = ticker.read();
         intervalStartNanos = ticker.read();
     }
 
     public synchronized void recordApplyDuration(long durationNanos) {
         applyNanos += durationNanos;
+        if (durationNanos >= COSTLY_ENTRY_DURATION.toNanos()) {
+            lastCostlyEntryNanos = ticker.read();
+        }
+    }
+
+    /** Makes a snapshot due if a restart would take long to replay the interval. Returns true once for it. */
+    public synchronized boolean detectCostlyInterval() {
+        long intervalNanos = ticker.read() - intervalStartNanos;
+        boolean isDeferred = ticker.read() - lastCostlyEntryNanos < COSTLY_ENTRY_GAP.toNanos();
+        if (isRequested
+                || isDeferred
+                || applyNanos < MAX_APPLY_DURATION.toNanos()
+                || intervalNanos < MIN_COST_INTERVAL.toNanos()) {
+            return false;
+        }
+        isRequested = true;
+        return true;
     }
 
     public synchronized void recordEntry(int sizeBytes) {
@@ -68,9 +92,7 @@ public final class SnapshotSchedule {
         return isRequested
                 || hasBulkLoadEnded
                 || entryCount >= tuning.snapshotEntryCount()
-                || entryBytes >= tuning.snapshotBytes()
-                || (applyNanos >= MAX_APPLY_DURATION.toNanos()
-                        && ticker.read() - intervalStartNanos >= MIN_COST_INTERVAL.toNanos());
+                || entryBytes >= tuning.snapshotBytes();
     }
 
     /**

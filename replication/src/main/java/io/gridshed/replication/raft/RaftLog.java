@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import io.gridshed.replication.consensus.SnapshotSchedule;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -448,7 +449,8 @@ public final class RaftLog implements ReplicatedLog {
         updateLeadership();
         proposals.failExpired();
         peers.closeSilentConnections();
-        if (isReady() && adapter.getSnapshotSchedule().detectEndOfBulkLoad()) {
+        SnapshotSchedule schedule = adapter.getSnapshotSchedule();
+        if (isReady() && (schedule.detectEndOfBulkLoad() || schedule.detectCostlyInterval())) {
             // A snapshot starts only with an entry. If this one fails, the next one starts it.
             var _ = proposeEntry(null);
         }

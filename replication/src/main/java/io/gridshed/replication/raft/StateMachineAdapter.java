@@ -123,10 +123,8 @@ final class StateMachineAdapter extends BaseStateMachine {
             if (isValid) {
                 proposals.completeProposal(envelope, new AppliedEntry(entry.getIndex(), result));
             }
-            long applyNanos = System.nanoTime() - startNanos;
+            schedule.recordApplyDuration(System.nanoTime() - startNanos);
             startSnapshotIfDue();
-            // Recorded last, so that a costly entry such as a first round does not compete with its own snapshot.
-            schedule.recordApplyDuration(applyNanos);
             return CompletableFuture.completedFuture(Message.EMPTY);
         } catch (RuntimeException | Error e) {
             hasApplyFailed = true;

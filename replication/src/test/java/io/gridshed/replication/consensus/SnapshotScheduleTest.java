@@ -51,20 +51,26 @@ class SnapshotScheduleTest {
     }
 
     @Test
-    void takesASnapshotAfterCostlyEntriesButNotContinuously() {
+    void takesASnapshotAfterCostlyEntriesButNeitherDuringTheirPushesNorContinuously() {
         var schedule = new SnapshotSchedule(Tuning.CONTROL, ticker);
-        nowNanos += Duration.ofHours(1).toNanos();
         schedule.recordApplyDuration(Duration.ofMillis(499).toNanos());
+        nowNanos += Duration.ofHours(1).toNanos();
+        assertThat(schedule.detectCostlyInterval()).isFalse();
+
+        schedule.recordApplyDuration(Duration.ofMillis(50).toNanos());
+        assertThat(schedule.detectCostlyInterval()).isFalse();
         assertThat(schedule.isDue()).isFalse();
-        schedule.recordApplyDuration(Duration.ofMillis(1).toNanos());
+        nowNanos += Duration.ofSeconds(4).toNanos();
+        assertThat(schedule.detectCostlyInterval()).isTrue();
+        assertThat(schedule.detectCostlyInterval()).isFalse();
         assertThat(schedule.isDue()).isTrue();
 
         schedule.startSnapshot(0, 2);
         schedule.recordApplyDuration(Duration.ofSeconds(1).toNanos());
-
-        assertThat(schedule.isDue()).isFalse();
-        nowNanos += Duration.ofMinutes(2).toNanos();
-        assertThat(schedule.isDue()).isTrue();
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        assertThat(schedule.detectCostlyInterval()).isFalse();
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        assertThat(schedule.detectCostlyInterval()).isTrue();
     }
 
     @Test
