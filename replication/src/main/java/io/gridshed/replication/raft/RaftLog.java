@@ -1,6 +1,5 @@
 package io.gridshed.replication.raft;
 
-import io.gridshed.replication.consensus.SnapshotSchedule;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -24,6 +23,7 @@ import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.ProposalTracker;
 import io.gridshed.replication.consensus.QuorumBarrier;
 import io.gridshed.replication.consensus.RestartRule;
+import io.gridshed.replication.consensus.SnapshotSchedule;
 import io.gridshed.replication.consensus.VoteFilter;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;

@@ -36,9 +36,11 @@ default_options=(
 collector_options=(
   -XX:+UseG1GC
   -XX:InitialRAMPercentage=0
-  -Xmn128m
+  -Xmn96m
   -XX:G1HeapRegionSize=4m
-  -XX:MinHeapFreeRatio=30 -XX:MaxHeapFreeRatio=40
+  -XX:MinHeapFreeRatio=22 -XX:MaxHeapFreeRatio=27
+  # Above the occupancy that these ratios leave, so that marking starts only when the old generation has grown.
+  -XX:-G1UseAdaptiveIHOP -XX:InitiatingHeapOccupancyPercent=82
   # G1 would double a small heap whenever pauses take 1% of the time, which a fixed young generation gains nothing from.
   -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=0
 )
