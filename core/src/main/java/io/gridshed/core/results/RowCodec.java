@@ -1,5 +1,9 @@
 package io.gridshed.core.results;
 
+import java.util.Arrays;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -61,6 +65,8 @@ public final class RowCodec {
             Set.of("shed_wh", "metered_wh", "rebound_wh", "ramp_in_shed_wh", "ramp_out_shed_wh");
 
     private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
+    private static final int MAX_BYTES_PER_CHAR = 3;
+    private static final VarHandle BIG_ENDIAN_INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final String TREATED_ARM = "treated";
     private static final String CONTROL_ARM = "control";
     private static final Splitter LIST_SPLITTER = Splitter.on(' ').omitEmptyStrings();
@@ -93,7 +99,7 @@ public final class RowCodec {
                 Long.toString(row.reboundWh()),
                 Long.toString(row.grossDischargeWh()),
                 Integer.toString(row.missingIntervalCount()),
-                formatList(row.selectedDays(), String::valueOf),
+                formatDays(row.selectedDays()),
                 row.adjustment(),
                 formatList(row.flags(), ResultFlag::toString),
                 Integer.toString(row.readingCount()),
@@ -143,13 +149,19 @@ public final class RowCodec {
     }
 
     public static byte[] encodeFields(List<String> fields) {
-        ByteArrayDataOutput output = ByteStreams.newDataOutput(384);
+        int maxLength = 0;
+        for (String field : fields) {
+            maxLength += Integer.BYTES + MAX_BYTES_PER_CHAR * field.length();
+        }
+        var output = new byte[maxLength];
+        int length = 0;
         for (String field : fields) {
             byte[] bytes = field.getBytes(UTF_8);
-            output.writeInt(bytes.length);
-            output.write(bytes);
+            BIG_ENDIAN_INTS.set(output, length, bytes.length);
+            System.arraycopy(bytes, 0, output, length + Integer.BYTES, bytes.length);
+            length += Integer.BYTES + bytes.length;
         }
-        return output.toByteArray();
+        return Arrays.copyOf(output, length);
     }
 
     /** Decodes the concatenated encodings of the rows of a page. */
@@ -188,7 +200,18 @@ public final class RowCodec {
         return "";
     }
 
+    private static String formatDays(List<Integer> days) {
+        var text = new StringBuilder(3 * days.size());
+        for (int day : days) {
+            (text.isEmpty() ? text : text.append(' ')).append(day);
+        }
+        return text.toString();
+    }
+
     private static <T> String formatList(Collection<T> elements, Function<T, String> formatter) {
+        if (elements.isEmpty()) {
+            return "";
+        }
         StringJoiner joiner = new StringJoiner(" ");
         elements.forEach(element -> joiner.add(formatter.apply(element)));
         return joiner.toString();

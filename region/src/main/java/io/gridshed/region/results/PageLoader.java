@@ -14,7 +14,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Loads the readings of one page's participants and, if they are few, of no other device: a feeder's devices are scattered
- * over all pages. It keeps them for the second pass while the version's budget lasts. Not thread-safe.
+ * over all pages. It then keeps them for the second pass while the version's budget lasts. Not thread-safe.
  */
 final class PageLoader implements ReadingLoader {
     private final StoredReadings readings;
@@ -36,7 +36,7 @@ final class PageLoader implements ReadingLoader {
             // A whole range is addressed without a search.
             boolean isDense = devices.getCardinality() > Verifier.PAGE_SIZE / 4;
             block = readings.loadReadings(firstDeviceIndex, endDeviceIndex, isDense ? null : devices, intervals);
-            if (block != null && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
+            if (block != null && !isDense && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
                 cachedBlocks.put(intervals, block);
             }
         }

@@ -1,5 +1,6 @@
 package io.gridshed.region.results;
 
+import java.util.function.Consumer;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventParticipants;
@@ -72,14 +73,20 @@ final class VersionCalculator implements AutoCloseable {
                 controlIndex, event, otherEvents, LostResults.findLostResults(control.getState(), isVersionLost));
     }
 
-    ComputedVersion computeVersion(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous) {
+    /** @param pageConsumer receives the pages in order, on the calling thread */
+    ComputedVersion computeVersion(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous, Consumer<ComputedVersion.Page> pageConsumer) {
         var participants = new EventParticipants(
                 cut.event,
                 cut.otherEvents,
                 control.getState().getRegistry(),
                 readings.parameters(),
                 cut.lost.listCreditedIntervals(readings.parameters()));
-        return runtime.runComputation(() -> ComputedVersion.computeVersion(participants, readings, previous, workers));
+        try (var computation = new VersionComputation(participants, readings, previous, workers)) {
+            do {
+                runtime.runComputation(computation::takePages).forEach(pageConsumer);
+            } while (computation.hasMorePages());
+            return computation.getVersion();
+        }
     }
 
     private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {

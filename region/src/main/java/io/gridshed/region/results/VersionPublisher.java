@@ -1,5 +1,6 @@
 package io.gridshed.region.results;
 
+import com.google.protobuf.ByteString;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.Iterables;
@@ -47,12 +48,6 @@ import org.slf4j.LoggerFactory;
 /** Computes result versions and commits them to the readings log, one at a time. Thread-safe. */
 final class VersionPublisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VersionPublisher.class);
-
-    /** Limits how long readings wait in the log behind result rows. */
-    private static final int CONCURRENT_ENTRY_COUNT = 32;
-
-    /** An entry takes no further part once it has this much content. */
-    private static final int FULL_ENTRY_BYTES = 32 << 10;
 
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
 
@@ -126,7 +121,7 @@ final class VersionPublisher implements AutoCloseable {
                             source, readingsIndex, calculator.createParameters(cut, method, previous))
                     .limitLookBack();
             ResultSummary summary =
-                    calculator.computeVersion(cut, readings, previous).summary();
+                    calculator.computeVersion(cut, readings, previous, _ -> {}).summary();
             return new RegionalView(
                     region.name(),
                     new RegionalManifest.Cut(cut.controlIndex(), readingsIndex),
@@ -213,7 +208,12 @@ final class VersionPublisher implements AutoCloseable {
                 .join();
         StoredReadings readings = new StoredReadings(source, attemptId, requested).limitLookBack();
         VerificationParameters parameters = readings.parameters();
-        ComputedVersion content = calculator.computeVersion(cut, readings, previous);
+        var parts = new PartWriter(
+                attemptId,
+                previous == null ? List.of() : previous.stored().getPartRootsList(),
+                entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)));
+        ComputedVersion content = calculator.computeVersion(
+                cut, readings, previous, page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
         String rowsRoot = content.computeRowsRoot();
         if (previous != null
                 && stage != ResultStage.FINAL
@@ -235,13 +235,13 @@ final class VersionPublisher implements AutoCloseable {
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
-                content.pages().size(),
+                content.pageRoots().size(),
                 rowsRoot,
                 content.summary().computeTotals(),
                 content.summary().summarizeStrata(content.controlSums()),
                 content.summary().summarizeIntervals(),
                 cut.findLostPeriod());
-        return commitVersion(manifest, content.listParts(attemptId));
+        return commitVersion(manifest, parts.commitParts(content.controlSums()));
     }
 
     private BaselineMethod selectMethod(VersionRequest request, @Nullable RegionalManifest previous) {
@@ -281,20 +281,14 @@ final class VersionPublisher implements AutoCloseable {
         return control.getRegionTimeMillis() >= finalMillis ? ResultStage.FINAL : ResultStage.PROVISIONAL;
     }
 
-    private PublishedManifest<RegionalManifest> commitVersion(RegionalManifest manifest, List<AddPart> parts) {
-        for (List<AddParts.Builder> batch : Lists.partition(groupParts(parts), CONCURRENT_ENTRY_COUNT)) {
-            batch.stream()
-                    .map(group -> appendEntry(RegionResultEntry.newBuilder().setAddParts(group)))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
+    private PublishedManifest<RegionalManifest> commitVersion(RegionalManifest manifest, int partCount) {
         PublishedManifest<RegionalManifest> published = ResultEncoding.signManifest(manifest, signingKey);
         appendEntry(RegionResultEntry.newBuilder()
                         .setPublishVersion(PublishVersion.newBuilder()
                                 .setAttemptId(manifest.cut().readingsIndex())
                                 .setEventId(manifest.eventId())
                                 .setPreviousHash(manifest.previousHash())
-                                .setPartCount(parts.size())
+                                .setPartCount(partCount)
                                 .setManifest(published.signed().toProto())))
                 .join();
         LOG.info(
@@ -305,20 +299,6 @@ final class VersionPublisher implements AutoCloseable {
                 manifest.totals().treatedCount(),
                 manifest.totals().shedWh());
         return published;
-    }
-
-    private static List<AddParts.Builder> groupParts(List<AddPart> parts) {
-        List<AddParts.Builder> groups = new ArrayList<>();
-        int groupBytes = FULL_ENTRY_BYTES;
-        for (AddPart part : parts) {
-            if (groupBytes >= FULL_ENTRY_BYTES) {
-                groups.add(AddParts.newBuilder());
-                groupBytes = 0;
-            }
-            groups.getLast().addParts(part);
-            groupBytes += part.getSerializedSize();
-        }
-        return groups;
     }
 
     /** Returns a future of the entry's index, which fails if the store rejects the entry. */

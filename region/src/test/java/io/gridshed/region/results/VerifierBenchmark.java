@@ -43,16 +43,17 @@ import java.util.concurrent.ForkJoinPool;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Times the computation of one region's version from the segment store: a three-hour event and its rebound, with 300 s
- * readings of those six hours on the event day and ten earlier weekdays. Two of every seven devices are treated. The
- * commit of the rows to the log is not included. Arguments: device count and thread count.
+ * Times the computation of one region's version from the segment store: an event at 16:00 and its rebound, with 300 s readings
+ * from noon to midnight of the event day and ten earlier weekdays. Two of every seven devices are treated. The commit of the rows
+ * to the log is not included. Arguments: device count, thread count, and the event's length in intervals, up to 36.
  */
 final class VerifierBenchmark {
-    /** At 16:00 the six hours span two partitions of the store, which is the slower case. */
+    /** At 16:00 the event and its rebound span two partitions of the store, which is the slower case. */
     private static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
 
     private static final int INTERVAL_SECONDS = 300;
-    private static final int WINDOW_INTERVAL_COUNT = 36;
+    private static final int FIRST_STORED_OFFSET = -48;
+    private static final int END_STORED_OFFSET = 96;
     private static final int SHED_WATT_HOURS_PER_INTERVAL = 30;
     private static final List<Integer> DAYS_AGO = List.of(14, 11, 10, 9, 8, 7, 4, 3, 2, 1, 0);
 
@@ -79,10 +80,11 @@ final class VerifierBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         int deviceCount = Integer.parseInt(arguments[0]);
+        int windowIntervalCount = Integer.parseInt(arguments[2]);
         var parameters = new VerificationParameters(
                 BaselineMethod.CONTROL_GROUP,
                 START,
-                START.plus(Duration.ofHours(3)),
+                START.plusSeconds((long) windowIntervalCount * INTERVAL_SECONDS),
                 INTERVAL_SECONDS,
                 ZoneOffset.UTC,
                 List.of(),
@@ -98,25 +100,27 @@ final class VerifierBenchmark {
                         SegmentStore.DEFAULT_MEMTABLE_BYTES,
                         Throwable::printStackTrace);
                 var workers = new ForkJoinPool(Integer.parseInt(arguments[1]))) {
-            storeReadings(store, deviceCount);
+            storeReadings(store, deviceCount, windowIntervalCount);
             store.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("snapshot")));
             var readings = new StoredReadings(new StoreSource(store), Long.MAX_VALUE, parameters);
             for (int run = 1; run <= 3; run++) {
                 long startCpuNanos = system.getProcessCpuTime();
                 Stopwatch stopwatch = Stopwatch.createStarted();
-                ComputedVersion version = ComputedVersion.computeVersion(participants, readings, null, workers);
+                var computation = new VersionComputation(participants, readings, null, workers);
+                long contentBytes = 0;
+                while (computation.hasMorePages()) {
+                    contentBytes += computation.takePages().stream().mapToLong(page -> page.content().size()).sum();
+                }
+                ComputedVersion version = computation.getVersion();
                 ResultTotals totals = version.summary().computeTotals();
-                long trueShedWh = totals.treatedCount() * WINDOW_INTERVAL_COUNT * SHED_WATT_HOURS_PER_INTERVAL;
+                long trueShedWh = totals.treatedCount() * windowIntervalCount * SHED_WATT_HOURS_PER_INTERVAL;
                 checkState(Math.abs(totals.shedWh() - trueShedWh) < 4 * totals.standardErrorWh(), "totals=%s", totals);
                 System.out.printf(
                         "run %d: %s, %.1f s of CPU, %d bytes per row, error %+.3f%%, root %.16s%n",
                         run,
                         stopwatch,
                         (system.getProcessCpuTime() - startCpuNanos) / 1e9,
-                        version.pages().stream()
-                                        .mapToLong(page -> page.content().size())
-                                        .sum()
-                                / deviceCount,
+                        contentBytes / deviceCount,
                         100.0 * (totals.shedWh() - trueShedWh) / trueShedWh,
                         version.computeRowsRoot());
             }
@@ -174,7 +178,7 @@ final class VerifierBenchmark {
         return new EventParticipants(state.findEvent("E1").orElseThrow(), List.of(), state.getRegistry(), parameters);
     }
 
-    private static void storeReadings(SegmentStore store, int deviceCount) {
+    private static void storeReadings(SegmentStore store, int deviceCount, int windowIntervalCount) {
         var random = new SplittableRandom(1);
         long logIndex = 0;
         for (int daysAgo : DAYS_AGO) {
@@ -182,8 +186,8 @@ final class VerifierBenchmark {
             for (int index = 0; index < deviceCount; index++) {
                 var chunk = new ReadingChunk.Builder(INTERVAL_SECONDS);
                 long startMillis = START.minus(Duration.ofDays(daysAgo)).toEpochMilli();
-                for (int offset = 0; offset < 2 * WINDOW_INTERVAL_COUNT; offset++) {
-                    boolean isCurtailed = daysAgo == 0 && offset < WINDOW_INTERVAL_COUNT && isTreated(index);
+                for (int offset = FIRST_STORED_OFFSET; offset < END_STORED_OFFSET; offset++) {
+                    boolean isCurtailed = daysAgo == 0 && offset >= 0 && offset < windowIntervalCount && isTreated(index);
                     int wattHours =
                             60 + index % 100 + random.nextInt(80) - (isCurtailed ? SHED_WATT_HOURS_PER_INTERVAL : 0);
                     checkState(chunk.tryAdd(startMillis + offset * 1000L * INTERVAL_SECONDS, wattHours, 0, 0, 0));

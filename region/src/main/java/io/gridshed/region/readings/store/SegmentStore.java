@@ -118,6 +118,7 @@ public final class SegmentStore implements ReadingStore {
         long endInterval = firstInterval + block.getIntervalCount();
         BlockExtracts extracts = batchExtracts;
         boolean isInBatch = extracts.coversQuery(query);
+        var decoder = new BlockCodec.Decoder(firstInterval, endInterval);
         Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         viewLock.readLock().lock();
         try (var decompressor = new ZstdDecompressCtx()) {
@@ -127,7 +128,7 @@ public final class SegmentStore implements ReadingStore {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
                         Segment.scanRuns(
-                                query,
+                                query, decoder,
                                 index -> isInBatch
                                         ? extracts.readBlock(segment, index, decompressor)
                                         : segment.readBlock(index, decompressor),
