@@ -212,7 +212,8 @@ final class DeviceFileParser {
     }
 
     static String readName(Column column) {
-        return checkIdentifier(column, Checks.normalizeName(column.getOptionalText()));
+        String text = column.getOptionalText();
+        return checkIdentifier(column, SpellingCheck.isAscii(text) ? text : Checks.normalizeName(text));
     }
 
     static String checkIdentifier(Column column, String text) {

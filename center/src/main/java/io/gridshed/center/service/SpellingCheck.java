@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import com.google.common.base.Ascii;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
@@ -171,18 +172,28 @@ final class SpellingCheck {
                         .formatted(columnName, getId(index), spelling, source));
     }
 
+    /** ASCII text is in every Unicode normal form, and this test is several times faster than a normalizer. */
+    static boolean isAscii(String text) {
+        int bits = 0;
+        for (int index = 0; index < text.length(); index++) {
+            bits |= text.charAt(index);
+        }
+        return bits <= Ascii.MAX;
+    }
+
     /**
      * Ignores letter case, Unicode compatibility forms, the leading zeros that a spreadsheet drops, and spaces, hyphens
      * and underscores. A separator between two digits counts, so that 1-23 and 12-3 stay distinct.
      */
     private static long computeFoldedHash(String id) {
-        String text = Normalizer.normalize(id, Normalizer.Form.NFKC);
+        boolean isAscii = isAscii(id);
+        String text = isAscii ? id : Normalizer.normalize(id, Normalizer.Form.NFKC);
         long hash = 0;
         boolean followsDigit = false;
         boolean followsSeparator = false;
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character == ' ' || character == '_' || Character.getType(character) == Character.DASH_PUNCTUATION) {
+            if (character == ' ' || character == '_' || (isAscii ? character == '-' : Character.getType(character) == Character.DASH_PUNCTUATION)) {
                 followsSeparator = true;
                 continue;
             }

@@ -1,5 +1,6 @@
 package io.gridshed.client.csv;
 
+import com.google.common.math.LongMath;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -58,6 +59,7 @@ public final class CsvReader implements Closeable {
     private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][+-]?\\d{1,3})?");
     private static final Pattern POSSIBLY_GROUPED = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
+    private static final int MAX_EXACT_DIGIT_COUNT = 15;
     private static final int MAX_CACHE_SIZE = 50_000;
 
     private final String sourceName;
@@ -282,10 +284,33 @@ public final class CsvReader implements Closeable {
          * thousands separator is never read as one.
          */
         public double getDouble() {
+            String text = getText();
+            double plain = parsePlainNumber(text);
+            if (!Double.isNaN(plain)) {
+                return plain;
+            }
             if (numberCache.size() >= MAX_CACHE_SIZE) {
                 numberCache.clear();
             }
-            return numberCache.computeIfAbsent(getText(), this::parseDouble);
+            return numberCache.computeIfAbsent(text, this::parseDouble);
+        }
+
+        /** Parses digits with at most one point, if earlier rows have settled on that mark. Returns NaN for other text. */
+        private double parsePlainNumber(String text) {
+            long digits = 0;
+            int pointPosition = -1;
+            for (int position = 0; position < text.length(); position++) {
+                char character = text.charAt(position);
+                if (character >= '0' && character <= '9' && position < MAX_EXACT_DIGIT_COUNT) {
+                    digits = 10 * digits + (character - '0');
+                } else if (character == '.' && decimalMarks[index] == '.' && pointPosition < 0 && position > 0) {
+                    pointPosition = position;
+                } else {
+                    return Double.NaN;
+                }
+            }
+            // Both operands are exact, so the quotient is the nearest double.
+            return (double) digits / (double) LongMath.pow(10, pointPosition < 0 ? 0 : text.length() - pointPosition - 1);
         }
 
         private double parseDouble(String text) {

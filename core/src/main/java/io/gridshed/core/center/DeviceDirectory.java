@@ -177,6 +177,10 @@ public final class DeviceDirectory {
         return table.findOwnedDevices(index -> locationIndexes.getValue(index) == locationIndex);
     }
 
+    void prefetchRecords(List<DeviceRecord> devices) {
+        table.prefetchRecords(devices);
+    }
+
     /** Adds a device that is not in the directory, and returns its index. */
     int addDevice(DeviceRecord device, String region) {
         int index = table.getDeviceIds().addId(device.getDeviceId());

@@ -77,6 +77,7 @@ final class Enrollment {
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
         List<DeviceRecord> devices = new ArrayList<>(batch.getDevicesList());
         batch.getPackedDevicesList().forEach(packed -> devices.addAll(PackedRecords.decodeRecords(packed)));
+        directory.prefetchRecords(devices);
         for (DeviceRecord device : devices) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {

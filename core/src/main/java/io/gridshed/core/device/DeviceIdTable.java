@@ -1,5 +1,7 @@
 package io.gridshed.core.device;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
@@ -25,6 +27,7 @@ public final class DeviceIdTable {
     public static final int MAX_ID_BYTES = 64;
 
     private static final int INDEX_MASK = (1 << 27) - 1;
+    private static final int MOVES_PER_ADDITION = 32;
     private static final int PAGE_SHIFT = 16;
     private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
@@ -41,6 +44,15 @@ public final class DeviceIdTable {
     private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
 
     private volatile int count;
+
+    /** The larger table that {@link #growSlots} is filling, and how many identifiers it has. */
+    private @Nullable AtomicIntegerArray nextSlots;
+
+    private int movedCount;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedContents;
 
     /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
     public static boolean isValidId(String id) {
@@ -59,9 +71,27 @@ public final class DeviceIdTable {
 
     /** Returns the index of the identifier with these UTF-8 bytes, or {@link #NOT_FOUND}. */
     public int findIndex(byte[] bytes, int offset, int length) {
+        return findHashedIndex(bytes, offset, length, computeHash(bytes, offset, length));
+    }
+
+    /** Loads the slots of {@code ids} into the processor's cache. These misses overlap, unlike those of separate lookups. */
+    void prefetchSlots(List<String> ids) {
+        var hashes = new int[ids.size()];
+        for (int position = 0; position < hashes.length; position++) {
+            byte[] bytes = ids.get(position).getBytes(UTF_8);
+            hashes[position] = computeHash(bytes, 0, bytes.length);
+        }
+        AtomicIntegerArray currentSlots = slots;
+        int contents = 0;
+        for (int hash : hashes) {
+            contents |= currentSlots.getPlain(hash & (currentSlots.length() - 1));
+        }
+        prefetchedContents = contents;
+    }
+
+    private int findHashedIndex(byte[] bytes, int offset, int length, int hash) {
         AtomicIntegerArray currentSlots = slots;
         int mask = currentSlots.length() - 1;
-        int hash = computeHash(bytes, offset, length);
         for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             int content = currentSlots.getAcquire(slot);
             int index = (content & INDEX_MASK) - 1;
@@ -88,18 +118,17 @@ public final class DeviceIdTable {
         byte[] bytes = id.getBytes(UTF_8);
         checkArgument(
                 bytes.length > 0 && bytes.length <= MAX_ID_BYTES, "id=%s must have 1 to %s bytes", id, MAX_ID_BYTES);
-        int index = findIndex(bytes, 0, bytes.length);
+        int hash = computeHash(bytes, 0, bytes.length);
+        int index = findHashedIndex(bytes, 0, bytes.length, hash);
         if (index != NOT_FOUND) {
             return index;
         }
         index = count;
         checkState(index < INDEX_MASK, "The table is full at count=%s", index);
-        if (index >= slots.length() / 2) {
-            rebuildSlots();
-        }
+        growSlots();
         addresses.setValue(index, storeBytes(bytes));
         count = index + 1;
-        insertIndex(slots, index, computeHash(bytes, 0, bytes.length));
+        insertIndex(slots, index, hash);
         return index;
     }
 
@@ -154,18 +183,38 @@ public final class DeviceIdTable {
     /** Replaces the slots with a table that has room for another identifier. */
     void rebuildSlots() {
         var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(2 * (count + 1)));
+        insertRange(newSlots, 0, count);
+        slots = newSlots;
+    }
+
+    /** Doubles the table when it is half full. The last additions before that share the work, so that no entry stalls its log. */
+    private void growSlots() {
+        int freeCount = slots.length() / 2 - count;
+        if (freeCount > count / MOVES_PER_ADDITION) {
+            return;
+        }
+        AtomicIntegerArray larger = nextSlots == null ? new AtomicIntegerArray(2 * slots.length()) : nextSlots;
+        int endIndex = movedCount + (count - movedCount) / (freeCount + 1);
+        insertRange(larger, movedCount, endIndex);
+        nextSlots = freeCount == 0 ? null : larger;
+        movedCount = freeCount == 0 ? 0 : endIndex;
+        if (freeCount == 0) {
+            slots = larger;
+        }
+    }
+
+    private void insertRange(AtomicIntegerArray target, int firstIndex, int endIndex) {
         // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
-        int[] hashes = new int[count];
-        for (int index = 0; index < hashes.length; index++) {
-            int address = addresses.getValue(index);
+        int[] hashes = new int[endIndex - firstIndex];
+        for (int offset = 0; offset < hashes.length; offset++) {
+            int address = addresses.getValue(firstIndex + offset);
             byte[] page = pages[address >>> PAGE_SHIFT];
             int start = address & (PAGE_BYTES - 1);
-            hashes[index] = computeHash(page, start + 1, page[start]);
+            hashes[offset] = computeHash(page, start + 1, page[start]);
         }
-        for (int index = 0; index < hashes.length; index++) {
-            insertIndex(newSlots, index, hashes[index]);
+        for (int offset = 0; offset < hashes.length; offset++) {
+            insertIndex(target, firstIndex + offset, hashes[offset]);
         }
-        slots = newSlots;
     }
 
     private boolean hasBytes(int index, byte[] bytes, int offset, int length) {

@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -145,6 +146,12 @@ public final class DeviceTable {
             }
         }
         return writer.get();
+    }
+
+    /** Speeds up the lookups of the devices and homes of {@code records}, which may be a few thousand. */
+    public void prefetchRecords(List<DeviceRecord> records) {
+        deviceIds.prefetchSlots(Lists.transform(records, DeviceRecord::getDeviceId));
+        homeIds.prefetchSlots(Lists.transform(records, DeviceRecord::getHomeId));
     }
 
     /** Writes the record's fields. The key generation is only raised, and a known meter range stays known. */

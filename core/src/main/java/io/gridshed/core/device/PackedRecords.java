@@ -1,5 +1,7 @@
 package io.gridshed.core.device;
 
+import java.util.HashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -46,7 +48,7 @@ public final class PackedRecords {
     /** Packs one list. Not thread-safe. */
     public static final class Encoder {
         private ByteBuffer output = ByteBuffer.allocate(MAX_RECORD_BYTES);
-        private final Object2IntOpenHashMap<String> labelPositions = new Object2IntOpenHashMap<>();
+        private final Map<String, Integer> labelPositions = new HashMap<>(Map.of("", 0));
         private final List<String> labels = new ArrayList<>(List.of(""));
         private final int[] values = new int[VALUE_COUNT];
         private final PrefixCodec deviceIds = new PrefixCodec();
@@ -102,8 +104,8 @@ public final class PackedRecords {
         }
 
         private int addLabel(String label) {
-            int position = labelPositions.getInt(label);
-            if (position == 0 && !label.isEmpty()) {
+            Integer position = labelPositions.get(label);
+            if (position == null) {
                 position = labels.size();
                 labels.add(label);
                 labelPositions.put(label, position);
