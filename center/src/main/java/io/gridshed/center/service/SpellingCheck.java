@@ -193,7 +193,9 @@ final class SpellingCheck {
         boolean followsSeparator = false;
         for (int index = 0; index < text.length(); index++) {
             char character = text.charAt(index);
-            if (character == ' ' || character == '_' || (isAscii ? character == '-' : Character.getType(character) == Character.DASH_PUNCTUATION)) {
+            if (character == ' '
+                    || character == '_'
+                    || (isAscii ? character == '-' : Character.getType(character) == Character.DASH_PUNCTUATION)) {
                 followsSeparator = true;
                 continue;
             }

@@ -1,6 +1,5 @@
 package io.gridshed.client.csv;
 
-import com.google.common.math.LongMath;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import com.google.common.base.CharMatcher;
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
@@ -310,7 +310,8 @@ public final class CsvReader implements Closeable {
                 }
             }
             // Both operands are exact, so the quotient is the nearest double.
-            return (double) digits / (double) LongMath.pow(10, pointPosition < 0 ? 0 : text.length() - pointPosition - 1);
+            return (double) digits
+                    / (double) LongMath.pow(10, pointPosition < 0 ? 0 : text.length() - pointPosition - 1);
         }
 
         private double parseDouble(String text) {

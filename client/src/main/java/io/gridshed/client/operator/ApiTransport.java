@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 
 /** Sends requests to whichever node of a site answers, starting with the one that answered last. Thread-safe. */
 final class ApiTransport implements AutoCloseable {
@@ -140,7 +141,11 @@ final class ApiTransport implements AutoCloseable {
             if (response.statusCode() / 100 != 2) {
                 throw new ProblemException(readProblem(response));
             }
-            InputStream responseBody = new IdleTimeoutInputStream(response.body(), request.attemptTimeout());
+            InputStream encodedBody = new IdleTimeoutInputStream(response.body(), request.attemptTimeout());
+            InputStream responseBody =
+                    response.headers().allValues("Content-Encoding").contains("gzip")
+                            ? new GZIPInputStream(encodedBody, 1 << 16)
+                            : encodedBody;
             if (request.hedgeDelay() == null) {
                 return responseBody;
             }
@@ -165,6 +170,7 @@ final class ApiTransport implements AutoCloseable {
                 .method(request.method(), request.body())
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", request.mediaType())
+                .header("Accept-Encoding", "gzip")
                 // A large body is sent only once the node has accepted the token.
                 .expectContinue(request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
                 .timeout(request.attemptTimeout());

@@ -1,7 +1,5 @@
 package io.gridshed.core.device;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
@@ -12,9 +10,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps identifiers to dense indexes and back, in about 16 bytes per identifier plus its UTF-8 bytes.

@@ -1,10 +1,10 @@
 package io.gridshed.core.device;
 
-import com.google.common.collect.Lists;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.ColumnPage;
 import io.gridshed.core.region.proto.DeviceRecord;

@@ -1,9 +1,9 @@
 package io.gridshed.core.device;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The devices that have each value of one column, so that a narrow scope needs no scan. Thread-safe. */

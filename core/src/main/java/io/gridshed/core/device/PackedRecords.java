@@ -1,19 +1,18 @@
 package io.gridshed.core.device;
 
-import java.util.HashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.gridshed.core.region.proto.DeviceRecord;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The compact form in which lists of {@link DeviceRecord} are logged and sent. It is a stored format.

@@ -36,7 +36,9 @@ final class PageLoader implements ReadingLoader {
             // A whole range is addressed without a search.
             boolean isDense = devices.getCardinality() > Verifier.PAGE_SIZE / 4;
             block = readings.loadReadings(firstDeviceIndex, endDeviceIndex, isDense ? null : devices, intervals);
-            if (block != null && !isDense && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
+            if (block != null
+                    && !isDense
+                    && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
                 cachedBlocks.put(intervals, block);
             }
         }

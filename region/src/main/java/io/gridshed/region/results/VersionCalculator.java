@@ -1,6 +1,5 @@
 package io.gridshed.region.results;
 
-import java.util.function.Consumer;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventParticipants;
@@ -20,6 +19,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +74,11 @@ final class VersionCalculator implements AutoCloseable {
     }
 
     /** @param pageConsumer receives the pages in order, on the calling thread */
-    ComputedVersion computeVersion(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous, Consumer<ComputedVersion.Page> pageConsumer) {
+    ComputedVersion computeVersion(
+            ControlCut cut,
+            StoredReadings readings,
+            @Nullable PublishedVersion previous,
+            Consumer<ComputedVersion.Page> pageConsumer) {
         var participants = new EventParticipants(
                 cut.event,
                 cut.otherEvents,

@@ -106,7 +106,8 @@ final class VersionComputation implements AutoCloseable {
         var encodedRows = new byte[page.rows().size()][];
         List<HashCode> leaves = new ArrayList<>(encodedRows.length);
         for (int row = 0; row < encodedRows.length; row++) {
-            encodedRows[row] = RowCodec.encodeFields(RowCodec.formatFields(page.rows().get(row)));
+            encodedRows[row] =
+                    RowCodec.encodeFields(RowCodec.formatFields(page.rows().get(row)));
             leaves.add(MerkleTree.hashLeaf(encodedRows[row]));
         }
         return new Page(

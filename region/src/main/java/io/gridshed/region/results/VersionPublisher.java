@@ -1,10 +1,9 @@
 package io.gridshed.region.results;
 
-import com.google.protobuf.ByteString;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.Manifest;
@@ -14,8 +13,6 @@ import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.proto.AddPart;
-import io.gridshed.core.results.proto.AddParts;
 import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
@@ -35,7 +32,6 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -213,7 +209,10 @@ final class VersionPublisher implements AutoCloseable {
                 previous == null ? List.of() : previous.stored().getPartRootsList(),
                 entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)));
         ComputedVersion content = calculator.computeVersion(
-                cut, readings, previous, page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
+                cut,
+                readings,
+                previous,
+                page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
         String rowsRoot = content.computeRowsRoot();
         if (previous != null
                 && stage != ResultStage.FINAL

@@ -19,7 +19,9 @@ class PartWriterTest {
     void appendsNothingBeforeTheFirstChangedPageAndEverythingFromThenOn() {
         List<AddPart> appended = new ArrayList<>();
         var writer = new PartWriter(
-                7, List.of(OLD_ROOT, OLD_ROOT, OLD_ROOT), parts -> CompletableFuture.completedFuture(appended.addAll(parts.getPartsList())));
+                7,
+                List.of(OLD_ROOT, OLD_ROOT, OLD_ROOT),
+                parts -> CompletableFuture.completedFuture(appended.addAll(parts.getPartsList())));
 
         writer.addPage(OLD_ROOT, FULL_PAGE);
         assertThat(appended).isEmpty();
@@ -33,7 +35,8 @@ class PartWriterTest {
 
     @Test
     void failsIfAnEarlierAppendHasFailed() {
-        var writer = new PartWriter(7, List.of(), _ -> CompletableFuture.failedFuture(new IllegalStateException("rejected")));
+        var writer = new PartWriter(
+                7, List.of(), _ -> CompletableFuture.failedFuture(new IllegalStateException("rejected")));
         writer.addPage(NEW_ROOT, FULL_PAGE);
 
         assertThatThrownBy(() -> writer.commitParts(List.of())).hasRootCauseMessage("rejected");

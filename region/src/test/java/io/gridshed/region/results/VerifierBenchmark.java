@@ -109,7 +109,9 @@ final class VerifierBenchmark {
                 var computation = new VersionComputation(participants, readings, null, workers);
                 long contentBytes = 0;
                 while (computation.hasMorePages()) {
-                    contentBytes += computation.takePages().stream().mapToLong(page -> page.content().size()).sum();
+                    contentBytes += computation.takePages().stream()
+                            .mapToLong(page -> page.content().size())
+                            .sum();
                 }
                 ComputedVersion version = computation.getVersion();
                 ResultTotals totals = version.summary().computeTotals();
@@ -187,7 +189,8 @@ final class VerifierBenchmark {
                 var chunk = new ReadingChunk.Builder(INTERVAL_SECONDS);
                 long startMillis = START.minus(Duration.ofDays(daysAgo)).toEpochMilli();
                 for (int offset = FIRST_STORED_OFFSET; offset < END_STORED_OFFSET; offset++) {
-                    boolean isCurtailed = daysAgo == 0 && offset >= 0 && offset < windowIntervalCount && isTreated(index);
+                    boolean isCurtailed =
+                            daysAgo == 0 && offset >= 0 && offset < windowIntervalCount && isTreated(index);
                     int wattHours =
                             60 + index % 100 + random.nextInt(80) - (isCurtailed ? SHED_WATT_HOURS_PER_INTERVAL : 0);
                     checkState(chunk.tryAdd(startMillis + offset * 1000L * INTERVAL_SECONDS, wattHours, 0, 0, 0));

@@ -11,6 +11,7 @@ import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.replication.ReplicatedLog;
@@ -193,13 +194,24 @@ public final class HttpServer implements AutoCloseable {
             maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
-            route.handler().handleRequest(request, exchange.res().getOutputStream());
+            writeResponse(route, request, exchange);
         } catch (IOException | RuntimeException e) {
             discardBody(exchange, maxDiscardedBytes);
             sendProblem(e, exchange);
         }
         connections.finishRequest(exchange);
         sample.stop(registerTimer(route, exchange.statusCode()));
+    }
+
+    /** Only CSV exports are large enough for the link to limit them. */
+    private static void writeResponse(Route route, Request request, Context exchange) throws IOException {
+        if (route.responseContent().mediaType().equals(MediaTypes.CSV) && CompressedResponse.isAccepted(exchange)) {
+            var body = new CompressedResponse(exchange);
+            route.handler().handleRequest(request, body);
+            body.finishBody();
+        } else {
+            route.handler().handleRequest(request, exchange.res().getOutputStream());
+        }
     }
 
     private Timer registerTimer(Route route, int statusCode) {

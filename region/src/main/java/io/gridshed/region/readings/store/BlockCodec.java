@@ -179,12 +179,14 @@ final class BlockCodec {
                 decodeEnergies(run.energyWattHours, skipEnergies(findOffset(firstInterval)), endOffset);
             }
             if (endOffset < run.readingCount) {
-                decodeEnergies(run.energyWattHours, endOffset + skipEnergies(run.readingCount - endOffset), run.readingCount);
+                decodeEnergies(
+                        run.energyWattHours, endOffset + skipEnergies(run.readingCount - endOffset), run.readingCount);
             }
         }
 
         private int findOffset(long interval) {
-            return (int) (Math.clamp(interval, run.firstInterval, run.firstInterval + run.readingCount) - run.firstInterval);
+            return (int)
+                    (Math.clamp(interval, run.firstInterval, run.firstInterval + run.readingCount) - run.firstInterval);
         }
 
         /**

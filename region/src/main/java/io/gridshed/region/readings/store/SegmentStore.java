@@ -128,7 +128,8 @@ public final class SegmentStore implements ReadingStore {
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
                         Segment.scanRuns(
-                                query, decoder,
+                                query,
+                                decoder,
                                 index -> isInBatch
                                         ? extracts.readBlock(segment, index, decompressor)
                                         : segment.readBlock(index, decompressor),
