@@ -61,7 +61,7 @@ The urgent queue replaces a detector that gave all syncs every second turn durin
 **The small machines overstated the gain.** There the old code had collapsed, and on 32 cores it mostly does not. In two runs of three, returning devices
 now hold their state in half the time, but the dispatch is 1-2 s slower and has a tail of one keepalive interval, and the third run is worse throughout.
 
-These pairs do not isolate the changes of this page. Both new commits also snapshot the readings log four times as often ([cell-restart.md](cell-restart.md)),
+These pairs do not isolate the changes of this page; [overload-policy.md](overload-policy.md#the-regression-of-retry-collapsemd) does. Both new commits also snapshot the readings log four times as often ([cell-restart.md](cell-restart.md)),
 which adds flushes during a backlog, and whose cost in a storm was not measured.
 
 We read two causes from the code at 29530b8, and removed both in be5a727 with no clear gain. A returning device sent its standby one heartbeat, and

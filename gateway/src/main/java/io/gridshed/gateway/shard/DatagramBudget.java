@@ -19,6 +19,9 @@ final class DatagramBudget {
     /** The same for a fall below their peak. */
     private static final double PEAK_TOLERANCE = 0.7;
 
+    /** Confirmations also fall for this long after a pause in the pushes, as for a late barrier. */
+    private static final int MIN_STEADY_INTERVAL_COUNT = 8;
+
     /** Offline devices are recognized by their silence after about a minute. */
     private static final double YIELD_RECOVERY_PER_INTERVAL = 0.0002;
 
@@ -41,6 +44,7 @@ final class DatagramBudget {
 
     private double expectedYield = USUAL_YIELD;
     private boolean wasExhausted;
+    private int exhaustedIntervalCount;
     private long intervalEndMillis;
     private long nowMillis;
 
@@ -58,6 +62,7 @@ final class DatagramBudget {
         nowMillis = newMillis;
         while (intervalEndMillis <= nowMillis) {
             confirmations.endInterval(intervalEndMillis);
+            exhaustedIntervalCount = wasExhausted ? exhaustedIntervalCount + 1 : 0;
             adaptRate();
             wasExhausted = false;
             intervalEndMillis += ConfirmationMeter.INTERVAL_MILLIS;
@@ -96,7 +101,9 @@ final class DatagramBudget {
         }
         if (!isLosing && !isQueueing) {
             rate += wasExhausted ? INCREASE_FRACTION * initialRate : 0;
-        } else if (isQueueing || confirmedRate > PEAK_TOLERANCE * peakConfirmedRate) {
+        } else if (isQueueing
+                || exhaustedIntervalCount < MIN_STEADY_INTERVAL_COUNT
+                || confirmedRate > PEAK_TOLERANCE * peakConfirmedRate) {
             double floorRate = Math.max(peakConfirmedRate / expectedYield, MIN_RATE_FRACTION * initialRate);
             rate = Math.min(rate, Math.max(DECREASE_FACTOR * rate, floorRate));
         } else if (confirmedRate > 0) {

@@ -21,6 +21,7 @@ class DatagramBudgetTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private double linkIdleMillis;
     private int sentCount;
+    private boolean isPaused;
     private long nowMillis;
 
     @ParameterizedTest
@@ -30,6 +31,19 @@ class DatagramBudgetTest {
         measureSendRate(1000, linkRate, queueMillis, 0.9);
 
         assertThat(measureSendRate(2000, linkRate, queueMillis, 0.9)).isBetween(0.8 * linkRate, 1.3 * linkRate);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 200, 250})
+    void slowsToALinkAlthoughPushesPauseForABarrier(int pauseStartMillis) {
+        double linkRate = INITIAL_RATE / 3;
+        measureSendRate(pauseStartMillis, linkRate, 15, 0.9);
+        isPaused = true;
+        measureSendRate(100, linkRate, 15, 0.9);
+        isPaused = false;
+        measureSendRate(1000, linkRate, 15, 0.9);
+
+        assertThat(measureSendRate(2000, linkRate, 15, 0.9)).isLessThan(1.3 * linkRate);
     }
 
     @Test
@@ -66,11 +80,11 @@ class DatagramBudgetTest {
     private double measureSendRate(int durationMillis, double linkRate, int queueMillis, double yield) {
         int previousCount = sentCount;
         for (int step = 0; step < durationMillis; step++) {
-            budget.advanceTo(++nowMillis, /* wasBacklogged= */ true);
+            budget.advanceTo(++nowMillis, /* wasBacklogged= */ !isPaused);
             while (!confirmations.isEmpty() && confirmations.getFirst().arrivalMillis() <= nowMillis) {
                 meter.recordConfirmation(confirmations.removeFirst().slot(), ROUND_TRIP_MILLIS, nowMillis);
             }
-            for (; budget.getTokenCount() > 0; sentCount++) {
+            for (; !isPaused && budget.getTokenCount() > 0; sentCount++) {
                 budget.spendTokens(1);
                 meter.recordPush(sentCount, /* isFirst= */ true, ROUND_TRIP_MILLIS, nowMillis);
                 if (linkIdleMillis - nowMillis < queueMillis) {
