@@ -18,7 +18,9 @@ final class PollSchedule {
     /** After a change of commands, retransmission timers need this resolution. */
     static final long MAX_ACTIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    static final long ACTIVE_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** A longer burst keeps the interval short by its load. */
+    static final long ACTIVE_DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final long maxIntervalNanos;

@@ -25,10 +25,10 @@ class PollScheduleTest {
     }
 
     @Test
-    void pollsOftenForThreeSecondsAfterACommandChange() {
+    void pollsOftenFor1500MillisecondsAfterACommandChange() {
         schedule.recordCommandChange(nowNanos);
 
-        assertThat(simulateSleeps(300, 0)).startsWith(1.25).allMatch(millis -> millis <= 10);
+        assertThat(simulateSleeps(150, 0)).startsWith(1.25).allMatch(millis -> millis <= 10);
         assertThat(simulateSleeps(10, 0)).endsWith(40.0);
     }
 
