@@ -27,7 +27,7 @@ A tighter heap then ran beside that one in the same cell: one region of 5M devic
 | 128 MB young, 30-40% free, adaptive marking threshold | 1.70-1.76; 1.81-1.99 | 1.41-1.47, in four | 21-29 |
 | **96 MB young, 22-27% free, marking at 82%**, on one node of each kind | 1.59; 1.97 | 1.37 | 10, 11 |
 
-The adaptive threshold lies below the occupancy of so tight a heap, so it marked more often. The longest pause was 0.10 s at 1.5M devices and 0.27 s at 5M; an
+The adaptive threshold lies below the occupancy of so tight a heap, so it marked more often. The longest pause was 0.10 s at 1.5M devices and 0.29 s at 5M; an
 election needs 0.6 s of silence. Neither run's logs showed a full collection other than the histogram's.
 
 ## The collector
