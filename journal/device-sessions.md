@@ -36,7 +36,8 @@ safe. Routers with timeouts spread evenly over 30 to 180 s, 300 devices, one hou
 | 50,000 | 180 | 300 of 300 |
 | 100,000 | 133 | 300 of 300 |
 
-Adapting cuts idle traffic by 57%. It is off, because [on real processes](runtime-trade-offs.md#fixed-or-adaptive-keepalive)
+[idle-traffic.md](idle-traffic.md) replaced this probe, and [device-retries.md](device-retries.md) the thresholds above.
+Adapting cuts idle traffic by 57%. It was off, because [on real processes](runtime-trade-offs.md#fixed-or-adaptive-keepalive)
 it saved no measurable CPU beside heartbeats.
 
 [burst-on-one-machine.md](burst-on-one-machine.md) has the later choice of heartbeats.
