@@ -33,6 +33,11 @@ final class SurveyCache {
     /** A survey is discarded once the region's presence or controllable power has changed by this share. */
     private static final double MAXIMUM_CHANGE = 0.1;
 
+    /** A change of this many commands is a burst, whose pushes a background survey would delay on every node. */
+    private static final int MINIMUM_BURST_DEVICE_COUNT = 20_000;
+
+    private static final long BURST_DURATION_MILLIS = 4000;
+
     /** A waiver discards the entry, since it can end the rest of many devices at once. */
     private record Entry(EventScope scope, long waivedCount, CandidateTable table, CandidateSurvey survey) {}
 
@@ -57,9 +62,14 @@ final class SurveyCache {
                 .orElseGet(() -> refreshSurvey(spec, nowMillis));
     }
 
-    /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire. */
+    /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire, unless a burst is under way. */
     CandidateSurvey refreshRegionSurvey(long nowMillis) {
         Entry entry = regionEntry;
+        if (entry != null
+                && nowMillis - entry.survey().design().getSurveyMillis() < EXTENDED_LIFETIME_MILLIS
+                && isInBurst(nowMillis)) {
+            return entry.survey();
+        }
         return entry != null
                         && isValid(
                                 entry,
@@ -88,6 +98,15 @@ final class SurveyCache {
             scopedEntry = entry;
         }
         return entry.survey();
+    }
+
+    private boolean isInBurst(long nowMillis) {
+        return state.getEvents().stream()
+                .flatMap(event -> event.changes().reversed().stream()
+                        .takeWhile(change -> nowMillis - change.timeMillis() < BURST_DURATION_MILLIS))
+                .anyMatch(change -> change.addedDevices().getCardinality()
+                                + change.releasedDevices().getCardinality()
+                        >= MINIMUM_BURST_DEVICE_COUNT);
     }
 
     private boolean isUnchanged(Entry entry) {

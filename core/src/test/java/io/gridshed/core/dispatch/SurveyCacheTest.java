@@ -1,0 +1,30 @@
+package io.gridshed.core.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.region.proto.EventSpec;
+import org.junit.jupiter.api.Test;
+
+class SurveyCacheTest {
+    private static final int DEVICE_COUNT = 50_000;
+
+    @Test
+    void postponesTheBackgroundSurveyButNoRequestDuringABurst() {
+        var region = new PlannerFixture();
+        region.enrollDevices(DEVICE_COUNT, 1);
+        region.advanceRound(DEVICE_COUNT);
+        EventSpec.Builder spec = region.createSpec("E1", DEVICE_COUNT / 2, 50);
+        region.dispatchEvent(spec);
+        var surveys = new SurveyCache(region.state, new OverlapIndex(region.state));
+        var requestedSurveys = new SurveyCache(region.state, new OverlapIndex(region.state));
+        CandidateSurvey survey = surveys.refreshRegionSurvey(region.nowMillis);
+        CandidateSurvey requestedSurvey = requestedSurveys.refreshRegionSurvey(region.nowMillis);
+
+        region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
+
+        assertThat(surveys.refreshRegionSurvey(region.nowMillis + 1000)).isSameAs(survey);
+        assertThat(requestedSurveys.getSurvey(EventSpec.getDefaultInstance(), region.nowMillis + 1000))
+                .isNotSameAs(requestedSurvey);
+        assertThat(surveys.refreshRegionSurvey(region.nowMillis + 4000)).isNotSameAs(survey);
+    }
+}
