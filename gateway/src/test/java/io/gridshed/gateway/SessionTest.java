@@ -12,11 +12,17 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.Confirmation;
 import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.session.DeviceEndpoint;
+import io.gridshed.protocol.session.DeviceSession;
 import io.gridshed.protocol.session.FromNode;
+import io.gridshed.protocol.wire.ByteWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -154,10 +160,25 @@ class SessionTest {
 
     @Test
     void limitsFloodingDeviceWithoutAffectingOthers() {
+        // The agent limits its own requests, so the flood is written with one of its sessions.
+        TestDevice device = cell.devices.get(3);
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(2000);
+        Transmission reply = cell.transmissions.stream()
+                .filter(sent -> sent.deviceIndex() == 3 && sent.message() instanceof FromNode.SyncResponse)
+                .findFirst()
+                .orElseThrow();
+        DeviceSession session = ((FromNode.SyncResponse) reply.message()).session();
+        NodeAddress node = SimulatedCell.NODE_LIST.getNodes().get(reply.nodeIndex());
+        var request = new SyncRequest(createConfirmation(0).status(), true, false, 0, 0, 0, null);
+        var endpoint = new DeviceEndpoint();
+        var datagram = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
+
         cell.log.curtailAllDevices("E1");
         for (int step = 0; step < 400; step++) {
             for (int requestCount = 0; requestCount < 2; requestCount++) {
-                cell.devices.get(3).agent.notifyLinkUp(cell.clock.getElapsedMillis());
+                var _ = endpoint.writeSync(session, request, datagram);
+                device.sendDatagram(node, MessageKind.SYNC, datagram);
             }
             cell.runFor(5);
         }
