@@ -26,7 +26,7 @@ import java.util.function.Predicate;
  * <p>A region answers an exemption or a release only when it is in effect on the devices, which can take many seconds.
  * The next batch is therefore sent as soon as the previous one is <em>committed</em> there, and the answers are recorded
  * in order as they arrive. Batches with enrollments are sent ahead even of that, so that an import does not pay a round trip for
- * each. Such a message names its predecessor, and the region holds it until that is applied.
+ * each. Such a message names its predecessor, and the region applies it only after that.
  */
 final class OutboxDeliverer {
     private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(50);

@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Imports device files: checks the whole file, commits its batches, and waits for the regions to confirm them. */
 public final class DeviceImporter {
     /** Enough to overlap replication with applying, and few enough that a cancel does not queue behind many. */
-    private static final int MAX_IN_FLIGHT_BATCH_COUNT = 3;
+    private static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
+
+    /** These add to the batches that an exemption waits behind in its region. */
+    private static final int MAX_IN_FLIGHT_BATCH_COUNT_PER_REGION = 3;
 
     private static final int MAX_OUTBOX_ITEM_COUNT = 20_000;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
@@ -162,7 +165,7 @@ public final class DeviceImporter {
             Deque<Append> inFlight = new ArrayDeque<>();
             var pacer = new ImportPacer(replica, links, settings.quoteTimeout());
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
-                if (inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT) {
+                while (isWindowFull(inFlight, batch.get().content().getRegion())) {
                     awaitCommit(inFlight.getFirst());
                     pacer.recordBatch(inFlight.removeFirst().region());
                 }
@@ -177,6 +180,15 @@ public final class DeviceImporter {
             for (Append append : inFlight) {
                 awaitCommit(append);
             }
+        }
+
+        private static boolean isWindowFull(Deque<Append> inFlight, String region) {
+            return inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT
+                    || inFlight.stream()
+                                    .map(Append::region)
+                                    .filter(region::equals)
+                                    .count()
+                            == MAX_IN_FLIGHT_BATCH_COUNT_PER_REGION;
         }
 
         private void awaitCommit(Append append) throws IOException {

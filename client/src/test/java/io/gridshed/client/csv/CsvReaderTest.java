@@ -117,6 +117,12 @@ class CsvReaderTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.327", "7.", "007", "4.35", "999999999999999", "0.1234567890123", "0.12345678901234567"})
+    void readsTheNearestDoubleOnceTheDecimalMarkIsKnown(String number) throws IOException {
+        assertThat(readRows("device_id,rated_kw\na,1.5\nb," + number)).endsWith("b=" + Double.parseDouble(number));
+    }
+
     private static List<String> readRows(String text) throws IOException {
         return readRows(text.getBytes(UTF_8));
     }

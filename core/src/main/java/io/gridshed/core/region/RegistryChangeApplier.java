@@ -30,6 +30,11 @@ final class RegistryChangeApplier {
     }
 
     ControlResult applyChange(RegistryChange change) {
+        if (change.getPreviousSequence() > data.header.getLastCenterSequence()) {
+            return context.createRejection(
+                    Rejection.REJECTION_OUT_OF_ORDER,
+                    "previous_sequence=" + change.getPreviousSequence() + " is not applied");
+        }
         return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
                 .toBuilder()
                         .setLastLocalActionSequence(data.auditLog.getLastSequence())

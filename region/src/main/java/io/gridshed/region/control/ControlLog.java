@@ -69,7 +69,10 @@ public final class ControlLog implements ControlPlane {
         this.state = state;
         this.clock = clock;
         effects = new EffectTracker(state, observations, timeSource);
-        sequenceGate = new SequenceGate(() -> state.getHeader().getLastCenterSequence(), timeSource::getMonotonicNanos);
+        sequenceGate = new SequenceGate(
+                change -> appendEntry(entry -> entry.setRegistryChange(change)),
+                () -> state.getHeader().getLastCenterSequence(),
+                timeSource::getMonotonicNanos);
     }
 
     @Override
@@ -140,10 +143,7 @@ public final class ControlLog implements ControlPlane {
 
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
     public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
-        CompletableFuture<ControlResult> commit = sequenceGate
-                .awaitSequence(change.getPreviousSequence())
-                .thenCompose(_ -> appendEntry(entry -> entry.setRegistryChange(change)))
-                .whenComplete((_, _) -> sequenceGate.completeDueWaits());
+        CompletableFuture<ControlResult> commit = sequenceGate.appendInOrder(change);
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
         if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
             return commit;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,9 @@ class HttpServerTest {
                                     output.write(" ".repeat(1 << 20).getBytes(UTF_8));
                                     throw new IllegalStateException("failure after the value");
                                 }),
+                        Route.defineRoute("GET", "/export", Permission.READ_EVENTS, "Export")
+                                .respondWithStream(
+                                        MediaTypes.CSV, (_, output) -> output.write("device_id\na\n".getBytes(UTF_8))),
                         Route.defineRoute("GET", "/truncated", Permission.READ_EVENTS, "Fail late")
                                 .respondWithStream(MediaTypes.CSV, (_, output) -> {
                                     output.write("device_id\na\n".getBytes(UTF_8));
@@ -198,6 +202,13 @@ class HttpServerTest {
                     .isEqualTo("second node");
             firstNodeResponse.complete("first node");
         }
+    }
+
+    @Test
+    void compressesACsvExport() {
+        assertThat(client.openResponse(ApiRequest.createRequest("GET", "/export")))
+                .isInstanceOf(GZIPInputStream.class)
+                .hasContent("device_id\na\n");
     }
 
     @Test
