@@ -1,5 +1,8 @@
 package io.gridshed.region.dispatch;
 
+import io.gridshed.core.selection.RoundBasis;
+import io.gridshed.core.selection.RoundExpander;
+import java.util.function.BiFunction;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.core.region.RegionEvent;
@@ -9,7 +12,6 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.selection.CandidateTable;
-import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.task.Signal;
 import io.gridshed.server.task.TimedWaiter;
@@ -31,6 +33,7 @@ final class DispatchLog {
     private static final Duration ROUND_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final ControlPlane control;
+    private final BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor;
     private final TimedWaiter waiter;
     private final Counter failedRoundCounter;
     private final Counter roundByteCounter;
@@ -39,7 +42,8 @@ final class DispatchLog {
     /** The log indexes of the candidate tables from which the rounds on their way to the log were derived. */
     private final Multiset<Long> usedTableIndexes = ConcurrentHashMultiset.create();
 
-    DispatchLog(ControlPlane control, TimedWaiter waiter, MeterRegistry metrics) {
+    DispatchLog(ControlPlane control, BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor, TimedWaiter waiter, MeterRegistry metrics) {
+        this.compactor = compactor;
         this.control = control;
         this.waiter = waiter;
         failedRoundCounter = Counter.builder("gridshed.dispatch.failed.rounds")
@@ -55,7 +59,7 @@ final class DispatchLog {
         CandidateTable table = control.getState().getCandidateTable();
         usedTableIndexes.add(table.logIndex());
         try {
-            result = appendRound(RoundCompactor.compactRound(event.createRoundBasis(table), planned));
+            result = appendRound(compactAndVerify(event.createRoundBasis(table), planned));
         } finally {
             usedTableIndexes.remove(table.logIndex());
         }
@@ -83,6 +87,23 @@ final class DispatchLog {
         awaitResult(control.appendUsageWaiver(waiver), "A usage waiver of event_id=" + waiver.getEventId())
                 .ifPresent(result ->
                         LOG.debug("event_id={} waived_count={}", waiver.getEventId(), result.getUpdatedCount()));
+    }
+
+    /**
+     * A committed entry that does not expand to its checksum stops every node, so the proposer expands it first. After
+     * a failure, this commits the listed form and throws, so that the defect is reported.
+     */
+    private RoundEntry compactAndVerify(RoundBasis basis, RoundEntry planned) throws InterruptedException {
+        try {
+            RoundEntry compact = compactor.apply(basis, planned);
+            if (compact.hasDerivation()) {
+                var _ = RoundExpander.expandRound(basis, compact);
+            }
+            return compact;
+        } catch (RuntimeException exception) {
+            var _ = appendRound(planned);
+            throw new IllegalStateException("Cannot compact a round of event_id=" + planned.getEventId() + "; proposed its listed form", exception);
+        }
     }
 
     private Optional<ControlResult> appendRound(RoundEntry round) throws InterruptedException {

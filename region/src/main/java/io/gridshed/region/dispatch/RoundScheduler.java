@@ -1,5 +1,6 @@
 package io.gridshed.region.dispatch;
 
+import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.ObservedPresence;
@@ -80,7 +81,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         planningTimer = Timer.builder("gridshed.dispatch.planning")
                 .description("Time to plan one round")
                 .register(metrics);
-        log = new DispatchLog(control, runtime.getWaiter(), metrics);
+        log = new DispatchLog(control, RoundCompactor::compactRound, runtime.getWaiter(), metrics);
         presence =
                 new PresenceCommitter(control, new ObservedPresence(observations, settings), log, runtime.getWaiter());
     }

@@ -1,5 +1,8 @@
 package io.gridshed.region.dispatch;
 
+import io.gridshed.core.selection.RoundCompactor;
+import io.gridshed.core.dispatch.RoundPlanner;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -235,6 +238,24 @@ class RoundSchedulerTest {
         control.applyEntry(control.createEntry().setEventSpec(SPEC));
 
         assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    @Test
+    void listsTheDevicesOfARoundWhoseCompactFormDerivesOtherDevices() {
+        control.isLeader = false;
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+        RoundEntry planned = new RoundPlanner(PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT), DispatchSettings.DEFAULT).planRound(getEvent(), START_MILLIS, 1);
+        var log = new DispatchLog(control, (basis, round) -> {
+                    RoundEntry.Builder compact = RoundCompactor.compactRound(basis, round).toBuilder();
+                    compact.getDerivationBuilder().getRangesBuilder(0).setBoundaries(0, Long.MAX_VALUE);
+                    return compact.build();
+                }, NodeRuntime.SYSTEM.getWaiter(), new SimpleMeterRegistry());
+
+        assertThatIllegalStateException().isThrownBy(() -> log.commitRound(getEvent(), planned)).withMessageContaining("proposed its listed form");
+
+        assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);
     }
 
     private void startScheduler() {
