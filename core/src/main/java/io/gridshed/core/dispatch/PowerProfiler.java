@@ -1,15 +1,15 @@
 package io.gridshed.core.dispatch;
 
+import java.util.Comparator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.selection.SurveyCells;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class PowerProfiler {
     private final DeviceRegistry registry;
     private final BitSet usedDevices;
-    private final CellPower.@Nullable Builder[] sumsByCell = new CellPower.Builder[SurveyCells.CELL_COUNT];
+    private final Int2ObjectMap<CellPower.Builder> sumsByCell = new Int2ObjectOpenHashMap<>();
 
     public PowerProfiler(RegionState state) {
         registry = state.getRegistry();
@@ -47,16 +47,12 @@ public final class PowerProfiler {
 
     public PowerProfile toProfile() {
         var profile = PowerProfile.newBuilder();
-        Arrays.stream(sumsByCell).filter(Objects::nonNull).forEach(profile::addCells);
+        sumsByCell.values().stream().sorted(Comparator.comparingInt(CellPower.Builder::getCell)).forEach(profile::addCells);
         return profile.build();
     }
 
     private void addSums(int cell, long ratedWatts, long controllableWatts) {
-        CellPower.Builder sums = sumsByCell[cell];
-        if (sums == null) {
-            sums = CellPower.newBuilder().setCell(cell);
-            sumsByCell[cell] = sums;
-        }
+        CellPower.Builder sums = sumsByCell.computeIfAbsent(cell, (int key) -> CellPower.newBuilder().setCell(key));
         sums.setRatedWatts(sums.getRatedWatts() + ratedWatts)
                 .setControllableWatts(sums.getControllableWatts() + controllableWatts);
     }
