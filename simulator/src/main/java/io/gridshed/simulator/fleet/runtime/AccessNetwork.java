@@ -35,10 +35,10 @@ final class AccessNetwork {
     private long datagramCount;
     private long datagramBytes;
 
-    AccessNetwork(EventLoop loop, SharedSockets sockets, int deviceCount, int socketsPerEndpoint) {
+    AccessNetwork(EventLoop loop, SharedSockets sockets, RouterMappings mappings) {
         this.loop = loop;
         this.sockets = sockets;
-        mappings = new RouterMappings(deviceCount, sockets.getSocketCount(), socketsPerEndpoint);
+        this.mappings = mappings;
     }
 
     /** @param confirmed the command to log as confirmed if the datagram leaves the link */
