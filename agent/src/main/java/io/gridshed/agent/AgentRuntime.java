@@ -24,6 +24,10 @@ public final class AgentRuntime {
         this.random = random;
     }
 
+    public AgentSettings getSettings() {
+        return settings;
+    }
+
     /** Finds the agent of a datagram on a shared socket; see {@link DeviceEndpoint#readConnectionId}. */
     public long readConnectionId(byte[] array, int offset, int length) {
         return endpoint.readConnectionId(array, offset, length);

@@ -1,5 +1,12 @@
 package io.gridshed.gateway;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.payload.PayloadReader;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.observation.PowerMeasurement;
@@ -106,6 +113,19 @@ class PushTest {
     }
 
     @Test
+    void pushesOnceToPrimarySessionThatHasBeenSilentWhileItsStandbyRetransmits() {
+        var cell = SimulatedCell.connectDevices(1, Map.of());
+        cell.devices.getFirst().agent.notifyLinkDown(cell.clock.getElapsedMillis());
+        cell.lossProbability = 1;
+        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(30_000);
+
+        assertThat(findPushes(cell).stream().collect(groupingBy(Transmission::nodeIndex, counting())).values()).containsExactlyInAnyOrder(1L, 8L);
+    }
+
+    @Test
     void standbyPushesDoNotWaitBehindPushesToOfflineDevices() {
         var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 400));
         int offlineCount = DEVICE_COUNT * 2 / 3;
@@ -124,11 +144,24 @@ class PushTest {
 
     @Test
     void answersTheHeartbeatOfADeviceWhosePushWaitsBehindOfflineDevices() {
-        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 100));
-        cell.unreachableDeviceCount = DEVICE_COUNT;
-        cell.devices.forEach(device -> device.agent.notifyLinkDown(cell.clock.getElapsedMillis()));
-        cell.runFor(1000L * (GatewaySettings.DEFAULTS.silentSessionS() + 5));
-        cell.log.curtailAllDevices("E1");
+        SimulatedCell cell = curtailSilentDevices(2 * GatewaySettings.DEFAULTS.silentSessionS() + 5);
+        cell.runFor(1500);
+        assertThat(findPushes(cell)).isNotEmpty().noneMatch(push -> push.deviceIndex() == DEVICE_COUNT - 1);
+        var status = new DeviceStatus(cell.devices.getLast().agent.getAppliedSequenceNumber(), false, false, 0, 0, 0, 0);
+        var heartbeat = new SyncRequest(status, /* isPrimary= */ false, /* isHeartbeat= */ true, 0, 0, SimulatedCell.NODE_LIST.getVersion(), null);
+        List<SyncReply> replies = new ArrayList<>();
+
+        for (SimulatedCell.Node node : cell.nodes) {
+            node.core.getShards().getOwner(DEVICE_COUNT - 1).handleSync(DEVICE_COUNT - 1, 0, heartbeat, (_, _, _, _) -> {}, (reply, _) -> replies.add(PayloadReader.readSyncReply(reply.openReader())));
+        }
+        cell.runFor(500);
+
+        assertThat(replies).hasSize(cell.nodes.size()).allMatch(reply -> reply instanceof SyncReply.Current current && current.command().state().isCurtailment());
+    }
+
+    @Test
+    void answersBothSyncsOfAReturnedDeviceWhosePushWaitsBehindOfflineDevices() {
+        SimulatedCell cell = curtailSilentDevices(GatewaySettings.DEFAULTS.silentSessionS() + 5);
         cell.runFor(500);
         TestDevice device = cell.devices.getLast();
         assertThat(device.agent.isCurtailing()).isFalse();
@@ -213,6 +246,15 @@ class PushTest {
         assertThat(cell.devices)
                 .allMatch(device -> device.agent.getAppliedSequenceNumber().index()
                         == cell.log.getCommittedState().getAppliedIndex());
+    }
+
+    private static SimulatedCell curtailSilentDevices(int silentSeconds) {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 100));
+        cell.unreachableDeviceCount = DEVICE_COUNT;
+        cell.devices.forEach(device -> device.agent.notifyLinkDown(cell.clock.getElapsedMillis()));
+        cell.runFor(1000L * silentSeconds);
+        cell.log.curtailAllDevices("E1");
+        return cell;
     }
 
     private static long countReachedWithFailedNode(String pushMode) {

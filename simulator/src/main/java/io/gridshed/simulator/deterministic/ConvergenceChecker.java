@@ -145,11 +145,11 @@ record ConvergenceChecker(
         return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwned(deviceIndex);
     }
 
-    /** Every interval that ended during the faults is acknowledged, and the later ones wait for one reply at most. */
+    /** Every interval that ended during the faults is acknowledged, and the later ones wait for one reply at most. A device that uploads each reading has at most one left. */
     private boolean hasUploadedReadings(SimulatedHome home) {
         long faultEndMicros = EventQueue.START_MICROS + context.parameters().faultMicros();
         long dueMillis = Math.max(faultEndMicros, context.getNowMicros() - MAX_ACKNOWLEDGEMENT_DELAY_MICROS) / 1000;
-        return !home.hasReadingBefore(dueMillis - 1000L * SimulationParameters.READING_INTERVAL_SECONDS + 1);
+        return (home.carriesReadings() || home.getBufferedReadingCount() <= 1) && !home.hasReadingBefore(dueMillis - 1000L * SimulationParameters.READING_INTERVAL_SECONDS + 1);
     }
 
     private static Optional<String> describeUnless(boolean isConverged, String reason) {

@@ -72,6 +72,10 @@ final class SimulatedHome extends HomeHardware {
         address = network.addHome(this);
     }
 
+    boolean carriesReadings() {
+        return runtime.getSettings().carriesReadings();
+    }
+
     /** Returns a clock that drifts, and that resembles a badly set wall clock. */
     static DeviceClock drawClock(SeededRandom random) {
         double millisPerMicro = (1 + random.nextDouble(-MAX_DRIFT, MAX_DRIFT)) / 1000;

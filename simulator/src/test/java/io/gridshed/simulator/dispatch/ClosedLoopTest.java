@@ -360,18 +360,30 @@ class ClosedLoopTest {
 
     @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
+        assertThat((double) holdTargetAfterOptOuts(0.65).getSpec().getTargetWatts()).isLessThan(0.45 * TARGET_WATTS);
+    }
+
+    @Test
+    void leavesRegionThatLosesItsDevicesNoShareAboveItsCapacity() {
+        RegionEvent event = holdTargetAfterOptOuts(0.55);
+
+        assertThat((double) event.getSpec().getTargetWatts()).isLessThan(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts());
+    }
+
+    /** Checks the shed of two regions after {@code optOutFraction} of one has opted out, and returns that one's event. */
+    private static RegionEvent holdTargetAfterOptOuts(double optOutFraction) {
         var regions = new ClosedLoop(LoopFleet.STEADY, Map.of("south", 0.5, "east", 0.5), DEVICE_COUNT, 1);
         regions.runUntil(30);
         regions.submitEvent(regions.createSpec("E1", 1.5 * TARGET_WATTS, 30, 630));
         regions.runUntil(60);
         LoopRegion east = regions.regions.get("east");
-        for (int deviceIndex = 0; deviceIndex < east.devices.size() * 0.65; deviceIndex++) {
+        for (int deviceIndex = 0; deviceIndex < east.devices.size() * optOutFraction; deviceIndex++) {
             east.setOptOut(deviceIndex, true);
         }
         regions.runUntil(241);
 
-        assertThat((double) east.getEvent("E1").getSpec().getTargetWatts()).isLessThan(0.6 * TARGET_WATTS);
         assertThat(regions.getTrueShedWatts(180, 240)).isCloseTo(1.5 * TARGET_WATTS, withinPercentage(3));
+        return east.getEvent("E1");
     }
 
     @Test

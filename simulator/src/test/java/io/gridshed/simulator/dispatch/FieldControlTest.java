@@ -160,7 +160,7 @@ class FieldControlTest {
                         2
                                 * sumControllableWatts(
                                         event, event.changes().getFirst().addedDevices()),
-                        withinPercentage(20));
+                        withinPercentage(10));
 
         loop.amendCommandLimit("E1", 300);
         loop.runUntil(930);
