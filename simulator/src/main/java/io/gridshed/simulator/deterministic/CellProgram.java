@@ -1,5 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A cell node, whose sockets and segment store are simulated. */
 final class CellProgram extends NodeProgram implements RegionAdapters {
+    private static final double PLANNER_PAUSE_PROBABILITY = 0.15;
+
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final HomeNetwork homeNetwork;
@@ -106,7 +109,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
         getMainLog()
                 .setProposalDelay(entry -> parseMessage(ControlEntry.parser(), entry, "The proposed entry")
                                 .hasRound()
-                        ? context.random().nextLong(context.parameters().maxPlanningMicros())
+                        ? drawRoundDelayMicros()
                         : 0);
         if (!context.parameters().hasRandomRounds()) {
             return RegionAdapters.super.startRounds(node, control, observations, closer);
@@ -114,6 +117,13 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
         var rounds = new RandomRounds(context.parameters(), process, control);
         process.repeatTask(rounds::startDueRound);
         return rounds;
+    }
+
+    /** P3 judges only a round that commits more than the server skew after a response, which takes a paused leader. */
+    private long drawRoundDelayMicros() {
+        return context.hasFaults() && context.random().drawBoolean(PLANNER_PAUSE_PROBABILITY)
+                ? context.random().nextLong(3 * EventQueue.SECOND, 10 * EventQueue.SECOND)
+                : context.random().nextLong(context.parameters().maxPlanningMicros());
     }
 
     @Override
