@@ -24,6 +24,11 @@ are immutable, so no race can cause a mismatch.
 another state (`BUG_MISMATCH_ONLY_REJECTS` in `model/selection.pml`). The price: if the leader's memory is the corrupt one, its followers all stop at that entry, and
 the cell needs a restore.
 
+An independent review kept that rule. A node cannot tell its own corruption from the proposer's, so no rejection is deterministic. Rejecting only on replay after a
+restart fails too, since a snapshot preserves corrupt memory. But a defect of the compactor would have stopped every node, with all states intact. The leader therefore
+expands its entry before proposing it, and commits the listed form after a failure. That adds 61-74 ms at 5M devices (six events on a busy machine, on which the apply took 130-165 ms), which the
+tables below omit. No such defect is known: 1,500 random plans came back exactly, on a replica whose bitmaps had other containers (`RoundExpansionTest` runs 60).
+
 The Fisher-Yates order had to go, since a position in it depends on every member. [We had rejected a hash threshold](dispatch-selection.md) because its counts are
 binomial. That was wrong: sorting only the ranks within five standard deviations of the expected boundary gives exact counts in one pass.
 
@@ -76,3 +81,5 @@ no registry, and tolerances of 64 and 256 devices per block.
   A cell without reports now keeps its value.
 - Two closed-loop tests failed with the new order. Both also failed on the old code with other seeds (1 of 4, and 3 of 6). One left a region almost exactly its share, and now takes 65% of its
   devices instead of 55%. The other expected twice the load to need twice the devices, although later ones yield less; it now compares their controllable power.
+  The review restored the 55% case, in which the share rightly stays at 75% of the capacity, and tightened the other two limits. It also found that the shed after a transfer of share
+  is 2.2-5.1% above the target in six runs of seeds 1 to 4, so the limit of 3% holds only for some seeds.

@@ -70,6 +70,10 @@ The injected bugs share one rewritten copy of the product, with a switch in test
 tests search from seed 1 instead of naming a seed: the first seed that catches the missing restart rule was 15, 36 and 64 on three
 builds of one afternoon.
 
+A search can also be long because the checker sees few of a bug's effects. Without the revision check, seeds 1 to 30 had no violation of P3: it judges a round only if that commits more than
+the server skew after the response, and most seeds delayed a round by far less. Now 15% of the rounds wait 3 to 10 s during the faults, and seeds 4 and 15 find the bug.
+A quarter of a seed's CPU time went to scanning an array of all survey cells in each presence query, which is now a sparse map.
+
 ## An exemption that stayed pending
 
 After the speed work, 1 seed of 10,000 did not converge. A region checked an exemption's devices, a move committed, and then

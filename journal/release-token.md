@@ -71,3 +71,29 @@ now counts for the event of the curtailment that the device holds.
 - Jazzer, 60 s each: 731,000 inputs at the node (no answer is longer than its request) and 694,000 at the device (no token that was not issued).
 - OpenSSL computed the documented test vector, and Bouncy Castle unwraps a token in a test.
 - In seeds 1 to 100 of the deterministic simulation, a token reached a curtailed device 110 times, in 34 seeds. A token for a curtailment is an injected bug that P2 catches.
+
+## Independent review
+
+A reviewer who wrote none of the code read it at a3131a77, and found no way to forge a token, to end a newer curtailment with one, or to reuse a nonce. AES, Key Wrap
+and HKDF, written in Python from the protocol page, reproduce RFC 3394's vector 4.1, the token key and the token. The rest is by reading.
+
+| Question | Finding |
+|---|---|
+| Key separation | The token, the session and the backlog use three HKDF salts, and so independent keys |
+| Nonces | Key Wrap has none. A node's reply has its own Partial IV. A device confirms a push once, and draws a new nonce for every challenge, late or repeated |
+| Replay, stale nodes | Only committed numbers are issued, and the device compares before it stores. A token sets no clock bound |
+| Ramps | `release_at_ms` is authenticated, and only lowers the end. Without clock bounds the device holds no curtailment |
+| Revoked keys | A lagging node issues tokens under the old key. They tell its holder one release, and the new unit cannot unwrap them |
+| Moves, restores, rebuilds | Tokens bypass the read barrier, so they rely on `RestoreApplier`, which numbers a device in the new epoch only after the center has named it |
+| The challenge in a 4.01 | It is not bound to the token. A forged one costs a handshake, like a forged answer to a hello |
+| Late replies | A reply is bound to its request's Partial IV, and `t0` is found by that number in the same session. A round trip over 2 s moves no established reading grid |
+| Addresses | Only an authentic sync or upload with the highest Partial IV sets one. Whoever races a copy diverts pushes until the next keepalive. A recorded request's address gets one answer |
+| In-place key expansion | Each engine checks itself against the JDK's public cipher at its creation. Like the JDK's, it indexes a table with key bytes |
+| Reused buffers | Readings are copied into their batch before the next datagram. A waiting sync reads only decoded fields |
+
+Three weaknesses remain, none of which prolongs a curtailment:
+
+- A starting node answers released devices first, then curtailed ones. Whoever sends requests during a start can tell these groups from the timing. The protocol page now says so.
+- No answer is longer than its request, but up to 64 MiB of requests from a whole start are answered within seconds, which raises the rate of reflected traffic.
+- A backup that is restored as a second, reachable deployment has the same device keys and a higher epoch. Its token, relayed to a device of the first, makes that device ignore its own region.
+  Relaying a whole session did the same before.

@@ -2,11 +2,6 @@ package io.gridshed.gateway;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
-import io.gridshed.protocol.message.DeviceStatus;
-import io.gridshed.protocol.message.SyncRequest;
-import io.gridshed.protocol.message.SyncReply;
-import io.gridshed.protocol.payload.PayloadReader;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.observation.PowerMeasurement;
@@ -15,7 +10,12 @@ import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.payload.PayloadReader;
 import io.gridshed.protocol.session.FromNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -122,7 +122,10 @@ class PushTest {
         cell.log.curtailAllDevices("E1");
         cell.runFor(30_000);
 
-        assertThat(findPushes(cell).stream().collect(groupingBy(Transmission::nodeIndex, counting())).values()).containsExactlyInAnyOrder(1L, 8L);
+        assertThat(findPushes(cell).stream()
+                        .collect(groupingBy(Transmission::nodeIndex, counting()))
+                        .values())
+                .containsExactlyInAnyOrder(1L, 8L);
     }
 
     @Test
@@ -147,16 +150,35 @@ class PushTest {
         SimulatedCell cell = curtailSilentDevices(2 * GatewaySettings.DEFAULTS.silentSessionS() + 5);
         cell.runFor(1500);
         assertThat(findPushes(cell)).isNotEmpty().noneMatch(push -> push.deviceIndex() == DEVICE_COUNT - 1);
-        var status = new DeviceStatus(cell.devices.getLast().agent.getAppliedSequenceNumber(), false, false, 0, 0, 0, 0);
-        var heartbeat = new SyncRequest(status, /* isPrimary= */ false, /* isHeartbeat= */ true, 0, 0, SimulatedCell.NODE_LIST.getVersion(), null);
+        var status =
+                new DeviceStatus(cell.devices.getLast().agent.getAppliedSequenceNumber(), false, false, 0, 0, 0, 0);
+        var heartbeat = new SyncRequest(
+                status,
+                /* isPrimary= */ false,
+                /* isHeartbeat= */ true,
+                0,
+                0,
+                SimulatedCell.NODE_LIST.getVersion(),
+                null);
         List<SyncReply> replies = new ArrayList<>();
 
         for (SimulatedCell.Node node : cell.nodes) {
-            node.core.getShards().getOwner(DEVICE_COUNT - 1).handleSync(DEVICE_COUNT - 1, 0, heartbeat, (_, _, _, _) -> {}, (reply, _) -> replies.add(PayloadReader.readSyncReply(reply.openReader())));
+            node.core
+                    .getShards()
+                    .getOwner(DEVICE_COUNT - 1)
+                    .handleSync(
+                            DEVICE_COUNT - 1,
+                            0,
+                            heartbeat,
+                            (_, _, _, _) -> {},
+                            (reply, _) -> replies.add(PayloadReader.readSyncReply(reply.openReader())));
         }
         cell.runFor(500);
 
-        assertThat(replies).hasSize(cell.nodes.size()).allMatch(reply -> reply instanceof SyncReply.Current current && current.command().state().isCurtailment());
+        assertThat(replies)
+                .hasSize(cell.nodes.size())
+                .allMatch(reply -> reply instanceof SyncReply.Current current
+                        && current.command().state().isCurtailment());
     }
 
     @Test

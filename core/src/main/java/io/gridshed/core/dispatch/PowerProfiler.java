@@ -1,15 +1,15 @@
 package io.gridshed.core.dispatch;
 
-import java.util.Comparator;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.selection.SurveyCells;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -47,12 +47,15 @@ public final class PowerProfiler {
 
     public PowerProfile toProfile() {
         var profile = PowerProfile.newBuilder();
-        sumsByCell.values().stream().sorted(Comparator.comparingInt(CellPower.Builder::getCell)).forEach(profile::addCells);
+        sumsByCell.values().stream()
+                .sorted(Comparator.comparingInt(CellPower.Builder::getCell))
+                .forEach(profile::addCells);
         return profile.build();
     }
 
     private void addSums(int cell, long ratedWatts, long controllableWatts) {
-        CellPower.Builder sums = sumsByCell.computeIfAbsent(cell, (int key) -> CellPower.newBuilder().setCell(key));
+        CellPower.Builder sums = sumsByCell.computeIfAbsent(
+                cell, (int key) -> CellPower.newBuilder().setCell(key));
         sums.setRatedWatts(sums.getRatedWatts() + ratedWatts)
                 .setControllableWatts(sums.getControllableWatts() + controllableWatts);
     }

@@ -1,8 +1,8 @@
 package io.gridshed.core.dispatch;
 
-import io.gridshed.core.selection.RoundExpander;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.selection.RoundExpander;
 import java.util.SplittableRandom;
 
 /**
@@ -66,7 +66,8 @@ public final class FirstRoundBenchmark {
         finishStep("plan");
         RoundEntry compact = region.compactRound(planned);
         finishStep("compact");
-        var _ = RoundExpander.expandRound(region.getEvent(eventId).createRoundBasis(region.state.getCandidateTable()), compact);
+        var _ = RoundExpander.expandRound(
+                region.getEvent(eventId).createRoundBasis(region.state.getCandidateTable()), compact);
         finishStep("verify");
         region.applyRound(compact);
         finishStep("apply");

@@ -27,7 +27,8 @@ class RoundExpansionTest {
     void restoresAnyPlanOnAReplicaWhoseBitmapsHaveOtherContainers() {
         for (int trial = 0; trial < 60; trial++) {
             deviceCount = 1 + random.nextInt(trial % 2 == 0 ? 300 : 3 * CandidateTable.BLOCK_SIZE);
-            List<RoaringBitmap> sets = Stream.generate(this::drawDevices).limit(9).toList();
+            List<RoaringBitmap> sets =
+                    Stream.generate(this::drawDevices).limit(9).toList();
             ByteString cells = drawCells();
             RoaringBitmap surveyed = drawDevices();
             EventDesign design = drawSurvey(surveyed);
@@ -40,10 +41,12 @@ class RoundExpansionTest {
                 planned.setLateDesign(drawSurvey(RoaringBitmap.andNot(drawDevices(), surveyed)));
             }
 
-            RoundEntry compact = RoundCompactor.compactRound(createBasis(sets, cells, design, RoundExpansionTest::copyWithRuns), planned.build());
+            RoundEntry compact = RoundCompactor.compactRound(
+                    createBasis(sets, cells, design, RoundExpansionTest::copyWithRuns), planned.build());
 
             if (compact.hasDerivation()) {
-                RoundEntry expanded = RoundExpander.expandRound(createBasis(sets, cells, design, RoundExpansionTest::copyWithoutRuns), compact);
+                RoundEntry expanded = RoundExpander.expandRound(
+                        createBasis(sets, cells, design, RoundExpansionTest::copyWithoutRuns), compact);
                 assertThat(listSets(expanded)).as("trial=%s", trial).isEqualTo(listSets(planned.build()));
             } else {
                 assertThat(compact.getSerializedSize()).isLessThan(CandidateTable.BLOCK_SIZE / 32);
@@ -54,13 +57,20 @@ class RoundExpansionTest {
     /** Logged rounds hold this value, so no release or library may change it. */
     @Test
     void keepsTheChecksumOfHashVersion1() {
-        assertThat(new RoundChecksum().computeValue(RoaringBitmap.bitmapOfRange(60_000, 70_000), RoaringBitmap.bitmapOf(1, 200_000))).isEqualTo(0x60338cc9);
+        assertThat(new RoundChecksum()
+                        .computeValue(RoaringBitmap.bitmapOfRange(60_000, 70_000), RoaringBitmap.bitmapOf(1, 200_000)))
+                .isEqualTo(0x60338cc9);
     }
 
-    private static RoundBasis createBasis(List<RoaringBitmap> originals, ByteString cells, EventDesign design, UnaryOperator<RoaringBitmap> copySet) {
+    private static RoundBasis createBasis(
+            List<RoaringBitmap> originals, ByteString cells, EventDesign design, UnaryOperator<RoaringBitmap> copySet) {
         List<RoaringBitmap> sets = originals.stream().map(copySet).toList();
         var presence = new Presence(sets.get(5), sets.get(6), Presence.NONE.power());
-        return new RoundBasis(new CandidateTable(1, presence, DeviceSets.fromList(sets), ImmutableList.of(cells)), design, sets.get(7), sets.get(8));
+        return new RoundBasis(
+                new CandidateTable(1, presence, DeviceSets.fromList(sets), ImmutableList.of(cells)),
+                design,
+                sets.get(7),
+                sets.get(8));
     }
 
     private static RoaringBitmap copyWithRuns(RoaringBitmap devices) {
@@ -105,7 +115,8 @@ class RoundExpansionTest {
         RoaringBitmap lowPlane = RoaringBitmap.and(surveyed, drawDevices());
         EventDesign.Builder survey = EventDesign.newBuilder()
                 .addStratumBitPlanes(Bitmaps.encodeBitmap(lowPlane))
-                .addStratumBitPlanes(Bitmaps.encodeBitmap(RoaringBitmap.andNot(surveyed, RoaringBitmap.and(lowPlane, drawDevices()))))
+                .addStratumBitPlanes(Bitmaps.encodeBitmap(
+                        RoaringBitmap.andNot(surveyed, RoaringBitmap.and(lowPlane, drawDevices()))))
                 .setHoldout(new Holdout(holdout, drawPrefix(order, holdout)).toDesign(order.key()));
         for (int cell = 0; cell < STRATUM_COUNT; cell++) {
             survey.addStrata(StratumDesign.newBuilder().setFirstCell(cell).setLastCell(cell));

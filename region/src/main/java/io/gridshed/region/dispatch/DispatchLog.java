@@ -1,8 +1,5 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.core.selection.RoundBasis;
-import io.gridshed.core.selection.RoundExpander;
-import java.util.function.BiFunction;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.core.region.RegionEvent;
@@ -12,6 +9,8 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.RoundBasis;
+import io.gridshed.core.selection.RoundExpander;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.task.Signal;
 import io.gridshed.server.task.TimedWaiter;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,11 @@ final class DispatchLog {
     /** The log indexes of the candidate tables from which the rounds on their way to the log were derived. */
     private final Multiset<Long> usedTableIndexes = ConcurrentHashMultiset.create();
 
-    DispatchLog(ControlPlane control, BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor, TimedWaiter waiter, MeterRegistry metrics) {
+    DispatchLog(
+            ControlPlane control,
+            BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor,
+            TimedWaiter waiter,
+            MeterRegistry metrics) {
         this.compactor = compactor;
         this.control = control;
         this.waiter = waiter;
@@ -102,7 +106,9 @@ final class DispatchLog {
             return compact;
         } catch (RuntimeException exception) {
             var _ = appendRound(planned);
-            throw new IllegalStateException("Cannot compact a round of event_id=" + planned.getEventId() + "; proposed its listed form", exception);
+            throw new IllegalStateException(
+                    "Cannot compact a round of event_id=" + planned.getEventId() + "; proposed its listed form",
+                    exception);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.ObservedPresence;
@@ -14,6 +13,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
+import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.node.NodeContext;

@@ -1,15 +1,14 @@
 package io.gridshed.region.dispatch;
 
-import io.gridshed.core.selection.RoundCompactor;
-import io.gridshed.core.dispatch.RoundPlanner;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
+import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
@@ -24,6 +23,7 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.server.node.NodeRuntime;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -246,14 +246,23 @@ class RoundSchedulerTest {
         recordReports(DEVICE_COUNT);
         startScheduler();
         control.applyEntry(control.createEntry().setEventSpec(SPEC));
-        RoundEntry planned = new RoundPlanner(PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT), DispatchSettings.DEFAULT).planRound(getEvent(), START_MILLIS, 1);
-        var log = new DispatchLog(control, (basis, round) -> {
+        RoundEntry planned = new RoundPlanner(
+                        PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
+                        DispatchSettings.DEFAULT)
+                .planRound(getEvent(), START_MILLIS, 1);
+        var log = new DispatchLog(
+                control,
+                (basis, round) -> {
                     RoundEntry.Builder compact = RoundCompactor.compactRound(basis, round).toBuilder();
                     compact.getDerivationBuilder().getRangesBuilder(0).setBoundaries(0, Long.MAX_VALUE);
                     return compact.build();
-                }, NodeRuntime.SYSTEM.getWaiter(), new SimpleMeterRegistry());
+                },
+                NodeRuntime.SYSTEM.getWaiter(),
+                new SimpleMeterRegistry());
 
-        assertThatIllegalStateException().isThrownBy(() -> log.commitRound(getEvent(), planned)).withMessageContaining("proposed its listed form");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> log.commitRound(getEvent(), planned))
+                .withMessageContaining("proposed its listed form");
 
         assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);
     }

@@ -47,9 +47,19 @@ class CommitAnnouncementTest {
         var proposals = new ProposalTracker(TestGroup.GROUP_NAME, TestGroup.TIMEOUT);
         try (var group = new TestGroup(directory, 1, Long.MAX_VALUE)) {
             var adapter = new StateMachineAdapter(stateMachine, group.getOptions(0), null, null, proposals, listener);
-            LogEntryProto entry = LogEntryProto.newBuilder().setTerm(1).setIndex(1).setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(Envelope.encodeEnvelope(0, 0, 1, ENTRY)))).build();
+            LogEntryProto entry = LogEntryProto.newBuilder()
+                    .setTerm(1)
+                    .setIndex(1)
+                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
+                            .setLogData(ByteString.copyFrom(Envelope.encodeEnvelope(0, 0, 1, ENTRY))))
+                    .build();
 
-            adapter.applyTransaction(TransactionContext.newBuilder().setServerRole(RaftPeerRole.LEADER).setStateMachine(adapter).setLogEntry(entry).build()).join();
+            adapter.applyTransaction(TransactionContext.newBuilder()
+                            .setServerRole(RaftPeerRole.LEADER)
+                            .setStateMachine(adapter)
+                            .setLogEntry(entry)
+                            .build())
+                    .join();
         } finally {
             proposals.close();
         }
@@ -65,7 +75,8 @@ class CommitAnnouncementTest {
             CompletableFuture<Long> barrier;
             // The leader's apply thread needs this lock.
             synchronized (group.getStateMachine(leader)) {
-                CompletableFuture<AppliedEntry> append = group.getLog((leader + 1) % 3).appendEntry(ENTRY);
+                CompletableFuture<AppliedEntry> append =
+                        group.getLog((leader + 1) % 3).appendEntry(ENTRY);
                 assertThat(append).succeedsWithin(TestGroup.TIMEOUT);
 
                 barrier = group.getLog(leader).readBarrier();

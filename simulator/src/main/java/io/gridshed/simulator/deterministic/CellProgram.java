@@ -1,6 +1,5 @@
 package io.gridshed.simulator.deterministic;
 
-import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
@@ -24,6 +23,7 @@ import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.grpc.BindableService;

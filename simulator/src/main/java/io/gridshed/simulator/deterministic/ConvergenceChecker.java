@@ -149,7 +149,8 @@ record ConvergenceChecker(
     private boolean hasUploadedReadings(SimulatedHome home) {
         long faultEndMicros = EventQueue.START_MICROS + context.parameters().faultMicros();
         long dueMillis = Math.max(faultEndMicros, context.getNowMicros() - MAX_ACKNOWLEDGEMENT_DELAY_MICROS) / 1000;
-        return (home.carriesReadings() || home.getBufferedReadingCount() <= 1) && !home.hasReadingBefore(dueMillis - 1000L * SimulationParameters.READING_INTERVAL_SECONDS + 1);
+        return (home.carriesReadings() || home.getBufferedReadingCount() <= 1)
+                && !home.hasReadingBefore(dueMillis - 1000L * SimulationParameters.READING_INTERVAL_SECONDS + 1);
     }
 
     private static Optional<String> describeUnless(boolean isConverged, String reason) {

@@ -32,7 +32,10 @@ class RevertPatchTest {
             }
         }
 
-        Process git = new ProcessBuilder("git", "apply", "--unidiff-zero", "--whitespace=nowarn", patch.toString()).directory(directory.toFile()).redirectErrorStream(true).start();
+        Process git = new ProcessBuilder("git", "apply", "--unidiff-zero", "--whitespace=nowarn", patch.toString())
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
 
         assertThat(git.getInputStream()).hasContent("");
         assertThat(git.waitFor()).isZero();

@@ -360,14 +360,16 @@ class ClosedLoopTest {
 
     @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
-        assertThat((double) holdTargetAfterOptOuts(0.65).getSpec().getTargetWatts()).isLessThan(0.45 * TARGET_WATTS);
+        assertThat((double) holdTargetAfterOptOuts(0.65).getSpec().getTargetWatts())
+                .isLessThan(0.45 * TARGET_WATTS);
     }
 
     @Test
     void leavesRegionThatLosesItsDevicesNoShareAboveItsCapacity() {
         RegionEvent event = holdTargetAfterOptOuts(0.55);
 
-        assertThat((double) event.getSpec().getTargetWatts()).isLessThan(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts());
+        assertThat((double) event.getSpec().getTargetWatts())
+                .isLessThan(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts());
     }
 
     /** Checks the shed of two regions after {@code optOutFraction} of one has opted out, and returns that one's event. */

@@ -88,7 +88,12 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 // Session nonces must differ between runs against one cluster, so this stream is not seeded.
                 new AgentRuntime(blueprint.createAgentSettings(), new SplittableRandom()),
                 new AccessNetwork(
-                        loop, sockets, new RouterMappings(deviceNumbers.length, sockets.getSocketCount(), Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount))),
+                        loop,
+                        sockets,
+                        new RouterMappings(
+                                deviceNumbers.length,
+                                sockets.getSocketCount(),
+                                Math.ceilDiv(SOURCE_PORTS_PER_ENDPOINT, groupCount))),
                 log,
                 new ReadingContext(
                         blueprint.originMillis(),

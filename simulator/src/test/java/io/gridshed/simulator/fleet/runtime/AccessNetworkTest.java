@@ -3,17 +3,17 @@ package io.gridshed.simulator.fleet.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.RouterMappings;
 import io.gridshed.simulator.fleet.link.SharedSockets;
-import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
-import io.gridshed.protocol.credential.DeviceCredentials;
-import io.gridshed.protocol.message.NodeList;
+import io.gridshed.simulator.fleet.timer.EventLoop;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -38,12 +38,21 @@ class AccessNetworkTest {
             var loop = new EventLoop(null);
             var network = new AccessNetwork(loop, sockets, mappings);
             var context = new GroupContext(loop, null, null, network, null, null, null, null, 0);
-            var link = new HomeLink(1, 0, NetworkSettings.DEFAULT, new LinkClass("home", 1, loss, 0, Distribution.ofConstant(0), 0));
-            var device = new SimulatedDevice(context, 0, new DeviceCredentials("d0", new byte[16], new NodeList(List.of(node))), "north", null, null, link);
+            var link = new HomeLink(
+                    1, 0, NetworkSettings.DEFAULT, new LinkClass("home", 1, loss, 0, Distribution.ofConstant(0), 0));
+            var device = new SimulatedDevice(
+                    context,
+                    0,
+                    new DeviceCredentials("d0", new byte[16], new NodeList(List.of(node))),
+                    "north",
+                    null,
+                    null,
+                    link);
 
             network.sendDatagram(device, node, MessageKind.SYNC, new ByteWriter(1).writeByte(0), null);
 
-            assertThat(mappings.hasMapping(0, endpointNumber, socketIndex, refreshMillis + 1)).isEqualTo(expectsMapping);
+            assertThat(mappings.hasMapping(0, endpointNumber, socketIndex, refreshMillis + 1))
+                    .isEqualTo(expectsMapping);
         }
     }
 }
