@@ -97,7 +97,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     @Override
     public ReadingsStorage openReadingsStorage(NodeContext node, ReplicatedLog controlLog) {
         return new ReadingsStorage(
-                new MemoryReadingStore(context.observer()),
+                new MemoryReadingStore(context.observer(), context.model().readings),
                 stateMachine -> node.startLog(LogKind.READINGS, stateMachine));
     }
 

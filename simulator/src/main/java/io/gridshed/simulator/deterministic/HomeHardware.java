@@ -13,6 +13,7 @@ import io.gridshed.protocol.message.ReleaseToken;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
@@ -162,10 +163,16 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
             if (reading.intervalStartMillis() >= unauthorizedFromMillis) {
                 context.observer().reportViolation("device_id=" + deviceId + " uploaded a reading with a revoked key");
             }
+            var key = new ReadingModel.Key(deviceId, reading.intervalStartMillis());
+            context.observer()
+                    .checkModelCase(
+                            Promise.P7,
+                            context.model().readings.mayBeCommitted(key, reading.energyWattHours()),
+                            () -> key + " was acknowledged before any replica applied it");
             context.model()
                     .readings
                     .addUpload(
-                            new ReadingModel.Key(deviceId, reading.intervalStartMillis()),
+                            key,
                             new ReadingModel.Upload(
                                     reading.energyWattHours(),
                                     context.getNowMicros(),

@@ -11,6 +11,7 @@ import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 import java.io.IOException;
@@ -28,8 +29,10 @@ final class MemoryReadingStore implements ReadingStore {
 
     private final List<LoggedBatch> batches = new ArrayList<>();
     private final RunObserver observer;
+    private final ReadingModel model;
 
-    MemoryReadingStore(RunObserver observer) {
+    MemoryReadingStore(RunObserver observer, ReadingModel model) {
+        this.model = model;
         this.observer = observer;
     }
 
@@ -40,6 +43,12 @@ final class MemoryReadingStore implements ReadingStore {
                 "The batch at logIndex=%s is not a plausible upload",
                 batch.logIndex());
         batches.add(batch);
+        var cursor = new ReadingCursor();
+        ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
+            for (cursor.openChunk(bytes, offset, length); cursor.advanceReading(); ) {
+                model.addCommit(cursor.getIntervalStartMillis(), cursor.getEnergyWattHours());
+            }
+        });
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic.model;
 import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -20,11 +21,15 @@ public final class ReadingModel {
             long acknowledgedMicros,
             @Nullable String eventId) {}
 
+    /** A log names a device by an index that differs between cells, so this omits the device. */
+    private record CommittedValue(long startMillis, int wattHours) {}
+
     private static final long MAX_REPLY_DELAY_MICROS = 40_000_000;
 
     private final RegistryModel registry;
     private final Map<Key, Upload> uploads = new LinkedHashMap<>();
     private final Map<Key, Register<Optional<Integer>>> corrections = new HashMap<>();
+    private final Set<CommittedValue> committedValues = new HashSet<>();
     private final Map<String, Long> rebuildMicrosByRegion = new HashMap<>();
 
     ReadingModel(RegistryModel registry) {
@@ -33,6 +38,16 @@ public final class ReadingModel {
 
     public void addUpload(Key key, Upload upload) {
         uploads.put(key, upload);
+    }
+
+    /** Records that a replica has applied a reading. */
+    public void addCommit(long startMillis, int wattHours) {
+        committedValues.add(new CommittedValue(startMillis, wattHours));
+    }
+
+    /** Returns false if no log can hold the reading yet. That of a moved device may be in an outbox. */
+    public boolean mayBeCommitted(Key key, int wattHours) {
+        return !isStable(key.deviceId()) || committedValues.contains(new CommittedValue(key.startMillis(), wattHours));
     }
 
     public void addCorrection(Operation operation, Key key, int wattHours) {
