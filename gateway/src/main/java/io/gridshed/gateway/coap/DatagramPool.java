@@ -1,5 +1,6 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.gateway.shard.PrefetchingTask;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -24,6 +25,11 @@ final class DatagramPool {
          * @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND}
          */
         void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender);
+
+/** See {@link PrefetchingTask#prefetchState}. */
+default long prefetchDevice(int deviceIndex) {
+return 0;
+}
     }
 
     private final MpscArrayQueue<Task> finishedTasks = new MpscArrayQueue<>(ObjectPool.CAPACITY);
@@ -51,7 +57,7 @@ final class DatagramPool {
         return freeTasks.takeObject();
     }
 
-    private final class Task implements Runnable {
+    private final class Task implements PrefetchingTask {
         private final PeerAddress sender = new PeerAddress();
         private byte[] array = new byte[BUFFER_UNIT_BYTES];
         private int length;
@@ -59,7 +65,12 @@ final class DatagramPool {
         private @Nullable DatagramHandler handler;
 
         @Override
-        public void run() {
+public long prefetchState() {
+return handler == null || deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : array[0] + sender.getPort() + handler.prefetchDevice(deviceIndex);
+}
+
+@Override
+public void run() {
             Objects.requireNonNull(handler, "The task has already run")
                     .handleDatagram(deviceIndex, array, length, sender);
             handler = null;

@@ -33,4 +33,8 @@ final class DeviceRateLimiter {
         refillTimes[slot] = (int) nowMillis + debtMillis + intervalMillis;
         return true;
     }
+
+long prefetchSlot(int slot) {
+return slot < refillTimes.length ? refillTimes[slot] : 0;
+}
 }

@@ -101,7 +101,12 @@ public final class GatewayShard implements Worker {
                 new TrafficClass(OFFLINE_PUSH_WEIGHT, pushes::sendToOfflineDevices));
     }
 
-    public DeviceSlots getSlots() {
+    /** See {@link PrefetchingTask#prefetchState}. */
+public long prefetchDevice(int deviceIndex, int slot) {
+return recorder.prefetchDevice(deviceIndex) + sessions.prefetchSlot(slot) + rateLimiter.prefetchSlot(slot) + confirmationRateLimiter.prefetchSlot(slot) + syncReadings.prefetchSlot(slot);
+}
+
+public DeviceSlots getSlots() {
         return slots;
     }
 

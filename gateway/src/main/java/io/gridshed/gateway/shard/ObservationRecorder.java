@@ -64,7 +64,11 @@ final class ObservationRecorder {
         }
     }
 
-    private void recordConfirmation(int deviceIndex, long appliedIndex) {
+    long prefetchDevice(int deviceIndex) {
+return observations.getConfirmedIndex(deviceIndex) + shadows.getIndex(deviceIndex);
+}
+
+private void recordConfirmation(int deviceIndex, long appliedIndex) {
         long previousIndex = observations.getConfirmedIndex(deviceIndex);
         if (appliedIndex > previousIndex) {
             observations.recordConfirmation(deviceIndex, appliedIndex);

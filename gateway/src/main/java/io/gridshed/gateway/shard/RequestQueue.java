@@ -21,6 +21,7 @@ final class RequestQueue {
 
     private final GatewayCounters counters;
     private final TaskQueue arrivals;
+private final TaskBatch batch = new TaskBatch();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final MessagePassingQueue.Consumer<Runnable> arrivalHandler = this::addTask;
 
@@ -61,8 +62,9 @@ final class RequestQueue {
         int taskCount = Math.min(tasks.size(), maxCount);
         boolean isOverloaded = isOverloaded();
         for (int index = 0; index < taskCount; index++) {
-            (isOverloaded ? removeNewestTask() : removeOldestTask()).run();
-        }
+            batch.addTask(isOverloaded ? removeNewestTask() : removeOldestTask());
+}
+batch.runTasks();
         return taskCount;
     }
 

@@ -57,7 +57,11 @@ final class SyncReadings {
         return storedCount;
     }
 
-    private long computeFingerprint(ChunkView chunk, int maxReadingCount) {
+    long prefetchSlot(int slot) {
+return slot < fingerprints.length ? fingerprints[slot] : 0;
+}
+
+private long computeFingerprint(ChunkView chunk, int maxReadingCount) {
         long hash = mixHash(mixHash(0, chunk.getFirstIntervalStartMillis()), chunk.getIntervalSeconds());
         int readingCount = 0;
         for (openCursor(chunk); readingCount < maxReadingCount && cursor.advanceReading(); readingCount++) {

@@ -7,6 +7,8 @@ import org.jctools.queues.MpscArrayQueue;
 public final class TaskQueue {
     private final MpscArrayQueue<Runnable> tasks;
     private final GatewayCounters counters;
+private final TaskBatch batch = new TaskBatch();
+private final MessagePassingQueue.Consumer<Runnable> batchAdder = batch::addTask;
 
     TaskQueue(int capacity, GatewayCounters counters) {
         tasks = new MpscArrayQueue<>(capacity);
@@ -24,7 +26,9 @@ public final class TaskQueue {
 
     /** Runs one batch of tasks, and returns whether there was any. */
     boolean runTasks() {
-        return drainTasks(Runnable::run, Worker.BATCH_SIZE) > 0;
+        int taskCount = drainTasks(batchAdder, Worker.BATCH_SIZE);
+batch.runTasks();
+return taskCount > 0;
     }
 
     /** Passes up to {@code maxCount} tasks to {@code consumer}, and returns their number. */
