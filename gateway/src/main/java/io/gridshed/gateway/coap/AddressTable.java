@@ -42,8 +42,4 @@ final class AddressTable {
             target.setAddress(ipv6Hosts[2 * slot], ipv6Hosts[2 * slot + 1], port, localIndex);
         }
     }
-
-long prefetchSlot(int slot) {
-return slot < entries.length ? entries[slot] : 0;
-}
 }

@@ -129,13 +129,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     }
 
     @Override
-public long prefetchDevice(int deviceIndex) {
-int slot = slots.findSlot(deviceIndex);
-return slot < 0 ? 0 : sessions.prefetchSession(slot) + registry.getKeyGeneration(deviceIndex) + addresses.prefetchSlot(slot) + shard.prefetchDevice(deviceIndex, slot);
-}
-
-@Override
-public void sendPush(int deviceIndex, DesiredStateView state, long deliverByMillis, long writeDeadlineNanos) {
+    public void sendPush(int deviceIndex, DesiredStateView state, long deliverByMillis, long writeDeadlineNanos) {
         int slot = findCheckedSlot(deviceIndex);
         if (endpoint.writePush(deviceIndex, slot, state, deliverByMillis, writer) != NodeEndpoint.NO_SESSION) {
             addresses.readAddress(slot, pushDestination);

@@ -1,6 +1,5 @@
 package io.gridshed.gateway.coap;
 
-import io.gridshed.gateway.shard.PrefetchingTask;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.gateway.shard.ObjectPool;
 import io.gridshed.gateway.socket.PeerAddress;
@@ -25,11 +24,6 @@ final class DatagramPool {
          * @param deviceIndex the registered device that the datagram names, or {@link DeviceIdTable#NOT_FOUND}
          */
         void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender);
-
-/** See {@link PrefetchingTask#prefetchState}. */
-default long prefetchDevice(int deviceIndex) {
-return 0;
-}
     }
 
     private final MpscArrayQueue<Task> finishedTasks = new MpscArrayQueue<>(ObjectPool.CAPACITY);
@@ -57,7 +51,7 @@ return 0;
         return freeTasks.takeObject();
     }
 
-    private final class Task implements PrefetchingTask {
+    private final class Task implements Runnable {
         private final PeerAddress sender = new PeerAddress();
         private byte[] array = new byte[BUFFER_UNIT_BYTES];
         private int length;
@@ -65,12 +59,7 @@ return 0;
         private @Nullable DatagramHandler handler;
 
         @Override
-public long prefetchState() {
-return handler == null || deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : array[0] + sender.getPort() + handler.prefetchDevice(deviceIndex);
-}
-
-@Override
-public void run() {
+        public void run() {
             Objects.requireNonNull(handler, "The task has already run")
                     .handleDatagram(deviceIndex, array, length, sender);
             handler = null;

@@ -33,8 +33,4 @@ final class DeviceRateLimiter {
         refillTimes[slot] = (int) nowMillis + debtMillis + intervalMillis;
         return true;
     }
-
-long prefetchSlot(int slot) {
-return slot < refillTimes.length ? refillTimes[slot] : 0;
-}
 }

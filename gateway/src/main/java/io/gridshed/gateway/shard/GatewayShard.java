@@ -101,12 +101,7 @@ public final class GatewayShard implements Worker {
                 new TrafficClass(OFFLINE_PUSH_WEIGHT, pushes::sendToOfflineDevices));
     }
 
-    /** See {@link PrefetchingTask#prefetchState}. */
-public long prefetchDevice(int deviceIndex, int slot) {
-return recorder.prefetchDevice(deviceIndex) + sessions.prefetchSlot(slot) + rateLimiter.prefetchSlot(slot) + confirmationRateLimiter.prefetchSlot(slot) + syncReadings.prefetchSlot(slot);
-}
-
-public DeviceSlots getSlots() {
+    public DeviceSlots getSlots() {
         return slots;
     }
 

@@ -64,11 +64,7 @@ final class ObservationRecorder {
         }
     }
 
-    long prefetchDevice(int deviceIndex) {
-return observations.getConfirmedIndex(deviceIndex) + shadows.getIndex(deviceIndex);
-}
-
-private void recordConfirmation(int deviceIndex, long appliedIndex) {
+    private void recordConfirmation(int deviceIndex, long appliedIndex) {
         long previousIndex = observations.getConfirmedIndex(deviceIndex);
         if (appliedIndex > previousIndex) {
             observations.recordConfirmation(deviceIndex, appliedIndex);

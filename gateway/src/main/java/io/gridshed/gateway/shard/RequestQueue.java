@@ -21,7 +21,6 @@ final class RequestQueue {
 
     private final GatewayCounters counters;
     private final TaskQueue arrivals;
-private final TaskBatch batch = new TaskBatch();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final MessagePassingQueue.Consumer<Runnable> arrivalHandler = this::addTask;
 
@@ -62,9 +61,8 @@ private final TaskBatch batch = new TaskBatch();
         int taskCount = Math.min(tasks.size(), maxCount);
         boolean isOverloaded = isOverloaded();
         for (int index = 0; index < taskCount; index++) {
-            batch.addTask(isOverloaded ? removeNewestTask() : removeOldestTask());
-}
-batch.runTasks();
+            (isOverloaded ? removeNewestTask() : removeOldestTask()).run();
+        }
         return taskCount;
     }
 

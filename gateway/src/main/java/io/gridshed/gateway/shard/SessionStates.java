@@ -92,11 +92,7 @@ final class SessionStates {
         return sessionCount;
     }
 
-    long prefetchSlot(int slot) {
-return getLink(slot) == null ? 0 : (long) contactTimeSeconds[slot] + roundTripMillis[slot] + (isPrimary[slot] ? 1 : 0);
-}
-
-private void ensureCapacity(int slot) {
+    private void ensureCapacity(int slot) {
         if (slot >= links.length) {
             int capacity = ShardLayout.computeCapacity(slot);
             links = Arrays.copyOf(links, capacity);

@@ -57,11 +57,7 @@ final class SyncReadings {
         return storedCount;
     }
 
-    long prefetchSlot(int slot) {
-return slot < fingerprints.length ? fingerprints[slot] : 0;
-}
-
-private long computeFingerprint(ChunkView chunk, int maxReadingCount) {
+    private long computeFingerprint(ChunkView chunk, int maxReadingCount) {
         long hash = mixHash(mixHash(0, chunk.getFirstIntervalStartMillis()), chunk.getIntervalSeconds());
         int readingCount = 0;
         for (openCursor(chunk); readingCount < maxReadingCount && cursor.advanceReading(); readingCount++) {

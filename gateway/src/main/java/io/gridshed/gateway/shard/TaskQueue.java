@@ -7,8 +7,6 @@ import org.jctools.queues.MpscArrayQueue;
 public final class TaskQueue {
     private final MpscArrayQueue<Runnable> tasks;
     private final GatewayCounters counters;
-private final TaskBatch batch = new TaskBatch();
-private final MessagePassingQueue.Consumer<Runnable> batchAdder = batch::addTask;
 
     TaskQueue(int capacity, GatewayCounters counters) {
         tasks = new MpscArrayQueue<>(capacity);
@@ -26,9 +24,7 @@ private final MessagePassingQueue.Consumer<Runnable> batchAdder = batch::addTask
 
     /** Runs one batch of tasks, and returns whether there was any. */
     boolean runTasks() {
-        int taskCount = drainTasks(batchAdder, Worker.BATCH_SIZE);
-batch.runTasks();
-return taskCount > 0;
+        return drainTasks(Runnable::run, Worker.BATCH_SIZE) > 0;
     }
 
     /** Passes up to {@code maxCount} tasks to {@code consumer}, and returns their number. */

@@ -60,12 +60,7 @@ public final class SessionTable {
         return (int) getWord(slot, SENDER_ID_AND_SERVER_NONCE) & COUNTER_MASK;
     }
 
-    /** Loads the session into the processor's cache. The result is meaningless and not secret. */
-public long prefetchSession(int slot) {
-return getWord(slot, CONFIRMATION_WINDOW) + (getWord(slot, SENDER_KEY_HIGH) == 0 ? 0 : 1);
-}
-
-void installSession(int slot, int serverNonce, ContextView context) {
+    void installSession(int slot, int serverNonce, ContextView context) {
         closeSession(slot);
         int pageIndex = slot >>> PAGE_SHIFT;
         if (pageIndex >= pages.length) {
