@@ -32,7 +32,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../server-common/src/main/resources/io/gridshed/server/cluster/run-server.sh</source>
+      <source>src/main/resources/io/gridshed/cli/process/run-server.sh</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0644</fileMode>
     </file>

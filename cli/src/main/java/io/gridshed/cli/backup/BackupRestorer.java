@@ -2,6 +2,7 @@ package io.gridshed.cli.backup;
 
 import com.google.common.io.MoreFiles;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
@@ -17,7 +18,6 @@ import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
-import io.gridshed.server.cluster.ClusterMonitor;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;

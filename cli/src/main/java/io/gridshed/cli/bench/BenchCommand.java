@@ -1,10 +1,10 @@
 package io.gridshed.cli.bench;
 
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.report.Report;
-import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.runner.SimulatorWarmUp;
@@ -77,7 +77,8 @@ public final class BenchCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         Scenario scenario = resolved.scenario();
         ClusterDirectory clusterDirectory = ScenarioRunner.prepareOutput(resolved, runDirectory);
-        var warmUp = SimulatorWarmUp.startWarmUp(resolved, Shard.WHOLE_FLEET, runDirectory, progress);
+        var warmUp = SimulatorWarmUp.startWarmUp(
+                resolved, Shard.WHOLE_FLEET, LocalDeployment::startDeployment, runDirectory, progress);
         long heapBytes;
         try (var deployment = LocalDeployment.startDeployment(scenario, clusterDirectory, progress);
                 var meter = new ServerMeter(clusterDirectory)) {

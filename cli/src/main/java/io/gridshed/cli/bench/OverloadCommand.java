@@ -1,6 +1,7 @@
 package io.gridshed.cli.bench;
 
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.Checks;
@@ -12,7 +13,6 @@ import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
-import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.ScenarioFiles;

@@ -20,7 +20,7 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
-import io.gridshed.server.cluster.Polling;
+import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

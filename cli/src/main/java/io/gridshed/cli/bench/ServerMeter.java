@@ -1,9 +1,9 @@
 package io.gridshed.cli.bench;
 
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.server.cluster.NodeProcesses;
 import io.gridshed.simulator.history.ReferenceClock;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,13 +2,13 @@ package io.gridshed.cli.broker;
 
 import io.gridshed.cli.bench.ProcessMemory;
 import io.gridshed.cli.bench.ServerMeter;
+import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.server.node.ResidentMemory;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.report.Report;
-import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.scenario.Scenario;

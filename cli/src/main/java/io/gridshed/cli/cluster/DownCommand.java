@@ -2,10 +2,10 @@ package io.gridshed.cli.cluster;
 
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.server.cluster.NodeProcesses;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -2,14 +2,14 @@ package io.gridshed.cli.cluster;
 
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.process.ClusterMonitor;
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.NodeInfo;
-import io.gridshed.server.cluster.ClusterMonitor;
-import io.gridshed.server.cluster.NodeProcesses;
-import io.gridshed.server.cluster.Polling;
+import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;

@@ -1,13 +1,13 @@
 package io.gridshed.cli.scenario;
 
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.cli.fleet.ShardConverter;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
-import io.gridshed.simulator.runner.LocalDeployment;
 import io.gridshed.simulator.runner.RunResult;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.runner.SimulatorWarmUp;
@@ -84,7 +84,8 @@ final class RunCommand implements Callable<Integer> {
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
         ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
-        var warmUp = SimulatorWarmUp.startWarmUp(resolved, shard, outputDirectory, progress);
+        var warmUp = SimulatorWarmUp.startWarmUp(
+                resolved, shard, LocalDeployment::startDeployment, outputDirectory, progress);
         try (Deployment deployment = dataDirectory == null
                 ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {

@@ -1,4 +1,4 @@
-/** Creating a cluster's files, and running its nodes as local processes. */
+/** Generating a cluster's configuration and secrets. */
 @NullMarked
 package io.gridshed.server.cluster;
 

@@ -1,4 +1,4 @@
-/** Faults of servers, their links, clocks and disks, injected from outside the server processes. */
+/** The scenario steps that describe faults of servers, their links, clocks and disks. */
 @NullMarked
 package io.gridshed.simulator.fault;
 

@@ -17,6 +17,12 @@ public interface Deployment extends AutoCloseable {
                 throws IOException, InterruptedException;
     }
 
+    /** Creates a scenario's cluster in {@code directory}, and returns when every node is ready. */
+    interface Launcher {
+        Deployment startDeployment(Scenario scenario, ClusterDirectory directory, Consumer<String> progressListener)
+                throws IOException;
+    }
+
     ClusterDirectory getDirectory();
 
     /** Called when the fleet is ready, just before the timeline starts. */

@@ -4,7 +4,6 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.server.cluster.Polling;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.scenario.Scenario;
 import java.io.IOException;

@@ -9,7 +9,6 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.server.cluster.Polling;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;

@@ -54,13 +54,17 @@ public final class SimulatorWarmUp {
      * nothing for a small shard. Uses a subdirectory of {@code outputDirectory}, and deletes it on success.
      */
     public static SimulatorWarmUp startWarmUp(
-            ScenarioFiles.Resolved measured, Shard shard, Path outputDirectory, Consumer<String> progressListener) {
+            ScenarioFiles.Resolved measured,
+            Shard shard,
+            Deployment.Launcher launcher,
+            Path outputDirectory,
+            Consumer<String> progressListener) {
         if (measured.scenario().deviceCount() / shard.count() < MIN_DEVICE_COUNT) {
             return new SimulatorWarmUp(CompletableFuture.completedFuture(true));
         }
         progressListener.accept("Warming up the simulator on a temporary cluster");
         var task = new FutureTask<>(() -> {
-            runScenario(measured, outputDirectory);
+            runScenario(measured, launcher, outputDirectory);
             return true;
         });
         Thread.ofPlatform().name("warm-up").daemon().start(task);
@@ -72,12 +76,12 @@ public final class SimulatorWarmUp {
         var _ = Futures.getUnchecked(completion);
     }
 
-    private static void runScenario(ScenarioFiles.Resolved measured, Path outputDirectory)
+    private static void runScenario(ScenarioFiles.Resolved measured, Deployment.Launcher launcher, Path outputDirectory)
             throws IOException, InterruptedException {
         ScenarioFiles.Resolved resolved = createScenario(measured);
         Path directory = outputDirectory.resolve("warm-up");
         ClusterDirectory cluster = ScenarioRunner.prepareOutput(resolved, directory);
-        try (var deployment = LocalDeployment.startDeployment(resolved.scenario(), cluster, _ -> {})) {
+        try (var deployment = launcher.startDeployment(resolved.scenario(), cluster, _ -> {})) {
             new ScenarioRunner(resolved.scenario(), deployment, Shard.WHOLE_FLEET, _ -> {})
                     .recordHistory(directory, () -> null);
         }

@@ -1,17 +1,16 @@
-package io.gridshed.simulator.runner;
+package io.gridshed.cli.deployment;
 
+import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
-import io.gridshed.server.cluster.ClusterMonitor;
-import io.gridshed.simulator.fault.FaultyCluster;
-import io.gridshed.simulator.fault.ServerNetwork;
 import io.gridshed.simulator.fault.ServerStep;
-import io.gridshed.simulator.fault.ServerStepRunner;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.random.RandomStream;
+import io.gridshed.simulator.runner.Deployment;
+import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.gridshed.server.cluster;
+package io.gridshed.simulator.runner;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.gridshed.server.cluster;
+package io.gridshed.cli.process;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
@@ -9,6 +9,7 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,4 +1,4 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package io.gridshed.server.cluster;
+package io.gridshed.cli.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,15 +1,17 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
+import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.http.NodeInfo;
 import io.gridshed.core.format.EnumNames;
-import io.gridshed.server.cluster.ClusterMonitor;
-import io.gridshed.server.cluster.Polling;
+import io.gridshed.simulator.fault.ServerSelector;
+import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ServerFaultRecord;
+import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

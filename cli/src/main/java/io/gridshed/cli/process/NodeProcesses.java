@@ -1,7 +1,8 @@
-package io.gridshed.server.cluster;
+package io.gridshed.cli.process;
 
 import com.google.common.io.Resources;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,15 +1,15 @@
-package io.gridshed.center;
+package io.gridshed.cli.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.center.CenterNode;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
-import io.gridshed.server.cluster.ClusterMonitor;
 import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.NodeContext;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;

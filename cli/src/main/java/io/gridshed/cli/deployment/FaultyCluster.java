@@ -1,10 +1,11 @@
-package io.gridshed.simulator.fault;
+package io.gridshed.cli.deployment;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.server.cluster.NodeProcesses;
+import io.gridshed.simulator.fault.ServerStep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

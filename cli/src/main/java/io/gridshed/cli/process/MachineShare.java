@@ -1,4 +1,4 @@
-package io.gridshed.server.cluster;
+package io.gridshed.cli.process;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
