@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import java.util.stream.Collectors;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.replication.ReplicatedLog;
@@ -93,23 +94,10 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
             clock.applyComparison(new SiteComparison.Uncontradicted(true), state.getLoggedTimeMillis());
             return;
         }
-        List<String> otherSites = context.config().getSiteNames().stream()
-                .filter(site -> !site.equals(context.node().site()))
-                .toList();
-        List<List<RegionClock.Sample>> siteSamples = otherSites.stream()
-                .gather(Gatherers.mapConcurrent(
-                        otherSites.size(), site -> sampleVoters(context.config().getVoters(site))))
-                .toList();
+        Map<String, List<RegionClock.Sample>> samplesBySite = sampleOtherSites();
         long nowNanos = context.timeSource().getMonotonicNanos();
         Map<String, Long> siteTimes = new HashMap<>();
-        for (int index = 0; index < otherSites.size(); index++) {
-            String site = otherSites.get(index);
-            // A minority of a site's hosts may have wrong clocks.
-            if (2 * siteSamples.get(index).size()
-                    > context.config().getVoters(site).size()) {
-                siteTimes.put(site, computeSiteTime(siteSamples.get(index), nowNanos));
-            }
-        }
+        samplesBySite.forEach((site, samples) -> siteTimes.put(site, computeSiteTime(samples, nowNanos)));
         List<RegionClock.Sample> cellSamples = new ArrayList<>(peerSamples);
         ClockReading ownReading = clock.readClock(0);
         cellSamples.add(new RegionClock.Sample(ownReading, nowNanos));
@@ -117,7 +105,7 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                 ownReading.getRegionMillis(),
                 computeMedian(cellSamples, ClockReading::getWallMillis, nowNanos),
                 siteTimes,
-                otherSites.size() + 1);
+                context.config().getSiteNames().size());
         firstComparisonNanos = Objects.requireNonNullElse(firstComparisonNanos, nowNanos);
         if (outcome instanceof SiteComparison.Uncontradicted(boolean isConfirmed)) {
             // A contradiction stands while the sites that raised it are silent.
@@ -132,6 +120,18 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                     state.getLoggedTimeMillis());
         }
         clock.applyComparison(outcome, state.getLoggedTimeMillis());
+    }
+
+    /** Omits a site unless a majority of its voters answer, because a minority of its hosts may have wrong clocks. */
+    private Map<String, List<RegionClock.Sample>> sampleOtherSites() {
+        List<String> otherSites = context.config().getSiteNames().stream()
+                .filter(site -> !site.equals(context.node().site()))
+                .toList();
+        return otherSites.stream()
+                .gather(Gatherers.mapConcurrent(
+                        otherSites.size(), site -> Map.entry(site, sampleVoters(context.config().getVoters(site)))))
+                .filter(entry -> 2 * entry.getValue().size() > context.config().getVoters(entry.getKey()).size())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     /** Returns the region time of a cell that serves, and else the median of the site's wall clocks. */

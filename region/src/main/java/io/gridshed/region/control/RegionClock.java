@@ -194,7 +194,7 @@ public final class RegionClock {
     }
 
     /** Takes the time of the sites that outvoted this clock, unless the log is ahead of it. */
-    public void applyComparison(SiteComparison.Outcome outcome, long loggedTimeMillis) {
+    void applyComparison(SiteComparison.Outcome outcome, long loggedTimeMillis) {
         comparison = outcome;
         if (outcome instanceof SiteComparison.Outvoted(long timeMillis) && timeMillis >= loggedTimeMillis) {
             anchor = new Anchor(timeSource.getMonotonicNanos(), (double) timeMillis, 0, false);

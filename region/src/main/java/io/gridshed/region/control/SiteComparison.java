@@ -7,22 +7,22 @@ import java.util.List;
 import java.util.Map;
 
 /** Decides what the times of other sites say about the time with which a cell has started. */
-public final class SiteComparison {
+final class SiteComparison {
     /** Two sites agree if both can be within the maximum skew of real time. */
     private static final long TOLERANCE_MILLIS = 2 * ControlTiming.MAX_SERVER_SKEW.toMillis();
 
     private SiteComparison() {}
 
-    public sealed interface Outcome {}
+    sealed interface Outcome {}
 
     /** @param isConfirmed whether the center, or a majority of all sites, agrees */
-    public record Uncontradicted(boolean isConfirmed) implements Outcome {}
+    record Uncontradicted(boolean isConfirmed) implements Outcome {}
 
     /** More sites agree on {@code timeMillis} than on any other time. */
-    public record Outvoted(long timeMillis) implements Outcome {}
+    record Outvoted(long timeMillis) implements Outcome {}
 
     /** Two different times have equally many sites. */
-    public record Tied() implements Outcome {}
+    record Tied() implements Outcome {}
 
     /**
      * @param wallMillis the median of the cell's wall clocks. It counts as a site if it has left {@code regionMillis}, as
