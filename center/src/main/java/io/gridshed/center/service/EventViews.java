@@ -105,7 +105,7 @@ final class EventViews {
     }
 
     static EventState getState(EventRecord event, long nowMillis) {
-        long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
+        long hardEndMillis = EventTable.computeScheduledHardEndMillis(event);
         // The node that took the cancel may have had a clock that was ahead of this one.
         boolean isCancelled = (event.getIsCancelled() && Math.min(event.getCancelMillis(), nowMillis) < hardEndMillis)
                 || EventTable.isCancelledInEveryRegion(event);

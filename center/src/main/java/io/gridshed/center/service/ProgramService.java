@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import io.gridshed.center.CenterSettings;
@@ -33,13 +32,14 @@ public final class ProgramService {
 
     /** Creates the program, or replaces all of its limits. */
     public OperationResponse putProgram(Caller caller, String name, ProgramLimits limits) {
-        checkName(name);
+        UpdateProgram update = convertLimits(name, limits);
+        // An absent limit reads as 0, which means no limit.
         Program program = Program.newBuilder()
                 .setName(name)
-                .setMaxEventsPerSeason(requireNonNullElse(limits.maxEventsPerSeason(), 0))
-                .setMaxEventDurationMillis(requireNonNullElse(limits.maxEventDurationS(), 0L) * 1000)
-                .setMinRestMillis(requireNonNullElse(limits.minRestS(), 0L) * 1000)
-                .setSeasonStartMillis(RegionViews.toEpochMillis(limits.seasonStart()))
+                .setMaxEventsPerSeason(update.getMaxEventsPerSeason())
+                .setMaxEventDurationMillis(update.getMaxEventDurationMillis())
+                .setMinRestMillis(update.getMinRestMillis())
+                .setSeasonStartMillis(update.getSeasonStartMillis())
                 .build();
         Decision decision = runner.commitRequest(
                 caller,
@@ -51,13 +51,7 @@ public final class ProgramService {
 
     /** Creates the program, or changes the limits that are present in {@code limits} and keeps the others. */
     public OperationResponse updateProgram(Caller caller, String name, ProgramLimits limits) {
-        checkName(name);
-        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(name);
-        Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
-        Optional.ofNullable(limits.maxEventDurationS())
-                .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
-        Optional.ofNullable(limits.minRestS()).ifPresent(seconds -> update.setMinRestMillis(seconds * 1000));
-        Optional.ofNullable(limits.seasonStart()).map(Instant::toEpochMilli).ifPresent(update::setSeasonStartMillis);
+        UpdateProgram update = convertLimits(name, limits);
         Decision decision = runner.commitRequest(
                 caller,
                 "update_program",
@@ -74,6 +68,17 @@ public final class ProgramService {
                 page.limit(),
                 Program::getName,
                 ProgramService::describeProgram);
+    }
+
+    private static UpdateProgram convertLimits(String name, ProgramLimits limits) {
+        checkName(name);
+        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(name);
+        Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
+        Optional.ofNullable(limits.maxEventDurationS())
+                .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
+        Optional.ofNullable(limits.minRestS()).ifPresent(seconds -> update.setMinRestMillis(seconds * 1000));
+        Optional.ofNullable(limits.seasonStart()).map(Instant::toEpochMilli).ifPresent(update::setSeasonStartMillis);
+        return update.build();
     }
 
     private static void checkName(String name) {

@@ -91,9 +91,14 @@ public final class EventTable {
                 .reduce(computeHardEndMillis(event, event.getCancelMillis()), Math::max);
     }
 
+    /** Returns the end of the restore window of the newest revision, regardless of a cancel. */
+    public static long computeScheduledHardEndMillis(EventRecord event) {
+        return event.getEndMillis() + event.getRestoreWindowMillis();
+    }
+
     /** Returns the hard end of the newest revision, in a region that got it at {@code deliveryMillis}. */
     private static long computeHardEndMillis(EventRecord event, long deliveryMillis) {
-        long hardEndMillis = event.getEndMillis() + event.getRestoreWindowMillis();
+        long hardEndMillis = computeScheduledHardEndMillis(event);
         return event.getIsCancelled()
                 ? Math.min(hardEndMillis, deliveryMillis + event.getCancelRampMillis())
                 : hardEndMillis;

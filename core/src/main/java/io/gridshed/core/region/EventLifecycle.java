@@ -226,7 +226,7 @@ final class EventLifecycle {
     private static EventSchedule.Builder createSchedule(EventSpec spec, long renewalMillis) {
         return EventSchedule.newBuilder()
                 .setRenewalMillis(renewalMillis)
-                .setFinishMillis(spec.getEndMillis() + spec.getRestoreWindowMillis());
+                .setFinishMillis(RegionEvent.computeScheduledHardEndMillis(spec));
     }
 
     private static boolean isEndDue(RegionEvent event, long timeMillis) {

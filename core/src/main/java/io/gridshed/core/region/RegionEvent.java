@@ -86,12 +86,17 @@ public record RegionEvent(
         return revisions.getLast().cancelMillis();
     }
 
+    /** Returns the end of the restore window of {@code spec}, regardless of a cancel. */
+    public static long computeScheduledHardEndMillis(EventSpec spec) {
+        return spec.getEndMillis() + spec.getRestoreWindowMillis();
+    }
+
     /** Returns the end of the restore window or, if that is earlier, of a cancel's ramp. */
     public long getHardEndMillis() {
         return revisions.stream()
                 .filter(revision -> revision.spec().getIsCancelled())
                 .mapToLong(revision -> revision.timeMillis() + revision.spec().getCancelRampMillis())
-                .reduce(getSpec().getEndMillis() + getSpec().getRestoreWindowMillis(), Math::min);
+                .reduce(computeScheduledHardEndMillis(getSpec()), Math::min);
     }
 
     public boolean isCancelledLocally() {

@@ -138,7 +138,7 @@ final class DeviceStatusReader {
             // The device may have missed an amend that shortened the event.
             long scheduledEndMillis = event.revisions().stream()
                     .mapToLong(revision ->
-                            revision.spec().getEndMillis() + revision.spec().getRestoreWindowMillis())
+                            RegionEvent.computeScheduledHardEndMillis(revision.spec()))
                     .max()
                     .orElseThrow();
             curtailment

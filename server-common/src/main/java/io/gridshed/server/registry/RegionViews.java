@@ -1,5 +1,6 @@
 package io.gridshed.server.registry;
 
+import io.gridshed.core.region.RegionEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -105,7 +106,7 @@ public final class RegionViews {
                         nowMillis,
                         spec.getStartMillis(),
                         spec.getEndMillis(),
-                        spec.getEndMillis() + spec.getRestoreWindowMillis());
+                        RegionEvent.computeScheduledHardEndMillis(spec));
     }
 
     public static Scope describeScope(List<String> regions, EventScope scope) {
