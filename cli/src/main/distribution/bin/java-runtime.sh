@@ -28,7 +28,7 @@ run_cli() {
   local server_script=$2
   export JAVA_HOME CLASSPATH=$1 GRIDSHED_CACHE_DIR=${GRIDSHED_CACHE_DIR-$3}
   shift 3
-  if [[ ${1:-} == server || $* == create-aot-cache ]]; then
+  if [[ ${1:-} == server ]]; then
     exec bash "$server_script" -- "$@"
   fi
   local command_options=

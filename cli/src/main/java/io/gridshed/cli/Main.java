@@ -1,5 +1,6 @@
 package io.gridshed.cli;
 
+import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
@@ -58,6 +59,7 @@ public final class Main {
             SimulateCommand.class,
             SimulateCapacityCommand.class,
             ServerCommand.class,
+            CreateAotCacheCommand.class,
             FleetCommand.class,
             EventCommand.class,
             DeviceCommand.class,
