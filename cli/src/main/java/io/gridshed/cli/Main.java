@@ -1,6 +1,5 @@
 package io.gridshed.cli;
 
-import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
@@ -19,6 +18,7 @@ import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.fleet.FleetCommand;
 import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
+import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.results.ResultsCommand;

@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-
 import com.google.common.base.Strings;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;

@@ -2,12 +2,12 @@ package io.gridshed.cli.results;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;

@@ -14,7 +14,7 @@ import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;

@@ -11,7 +11,7 @@ import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.device.HomeSizes;
 import io.gridshed.core.device.IntColumn;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;

@@ -13,7 +13,7 @@ import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.PackedRecords;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;

@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.device.PackedRecords;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Fence;

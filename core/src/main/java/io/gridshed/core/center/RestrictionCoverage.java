@@ -6,7 +6,7 @@ import com.google.common.collect.TreeMultimap;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.IdLists;
 import io.gridshed.core.device.IntColumn;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.List;

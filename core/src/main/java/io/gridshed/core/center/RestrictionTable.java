@@ -6,7 +6,7 @@ import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.IdLists;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;

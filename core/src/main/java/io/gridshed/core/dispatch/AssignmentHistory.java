@@ -1,8 +1,8 @@
 package io.gridshed.core.dispatch;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;

@@ -5,7 +5,7 @@ import static io.gridshed.core.selection.SurveyCells.CELLS_PER_CLASS;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.SurveyCells;

@@ -1,9 +1,9 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.PresenceChanges;
 import io.gridshed.core.observation.proto.PresenceQuery;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.selection.Presence;
 import io.gridshed.core.selection.PresenceSource;
 import java.util.Optional;

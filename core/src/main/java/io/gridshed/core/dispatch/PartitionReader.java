@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.Partition;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -10,7 +11,6 @@ import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.observation.proto.ImplausiblePowerQuery;
 import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.observation.proto.ObservationQuery;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.protocol.message.MeteringKind;

@@ -6,7 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.selection.CandidateTable;

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.StratumCodes;
 import io.gridshed.protocol.message.DeviceType;

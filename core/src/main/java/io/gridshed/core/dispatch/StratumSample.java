@@ -1,8 +1,8 @@
 package io.gridshed.core.dispatch;
 
 import com.google.common.primitives.Ints;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.proto.StratumAggregate;
-import io.gridshed.core.region.Bitmaps;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The state of both arms of one stratum at one instant. The samples of disjoint sets of devices add up. */

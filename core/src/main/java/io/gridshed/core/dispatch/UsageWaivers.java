@@ -1,7 +1,7 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.EventUsage;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.IntColumn;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.util.LinkedHashMap;

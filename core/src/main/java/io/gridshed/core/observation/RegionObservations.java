@@ -2,6 +2,7 @@ package io.gridshed.core.observation;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.proto.DeviceObservation;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.EventCounts;
@@ -10,7 +11,6 @@ import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.observation.proto.ObservationQuery;
 import io.gridshed.core.observation.proto.PresenceChanges;
 import io.gridshed.core.observation.proto.PresenceQuery;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import java.util.List;

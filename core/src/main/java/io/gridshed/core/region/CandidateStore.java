@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Rejection;

@@ -1,8 +1,8 @@
 package io.gridshed.core.region;
 
 import static com.google.common.collect.ImmutableList.toImmutableList;
-import static io.gridshed.core.region.Bitmaps.decodeBitmap;
-import static io.gridshed.core.region.Bitmaps.encodeBitmap;
+import static io.gridshed.core.format.Bitmaps.decodeBitmap;
+import static io.gridshed.core.format.Bitmaps.encodeBitmap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;

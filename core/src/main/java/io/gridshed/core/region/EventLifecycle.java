@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSchedule;

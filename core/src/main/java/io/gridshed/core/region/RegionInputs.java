@@ -5,6 +5,7 @@ import static io.gridshed.protocol.message.Limits.checkRange;
 
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.PackedRecords;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.DeviceRecord;

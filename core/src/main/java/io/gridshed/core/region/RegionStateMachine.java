@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.ControlEntry;

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.Lists;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Ownership;

@@ -9,6 +9,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.IdLists;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.Maps;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;

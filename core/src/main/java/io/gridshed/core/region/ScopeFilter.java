@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.EventScope;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowGroup;
 import io.gridshed.core.region.proto.SnapshotPart;

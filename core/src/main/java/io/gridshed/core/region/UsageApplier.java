@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.Rejection;

@@ -2,7 +2,7 @@ package io.gridshed.core.selection;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.HoldoutDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

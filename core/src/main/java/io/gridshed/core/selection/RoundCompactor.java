@@ -2,7 +2,7 @@ package io.gridshed.core.selection;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Derivation;
 import io.gridshed.core.region.proto.DevicePool;
 import io.gridshed.core.region.proto.OrderRange;

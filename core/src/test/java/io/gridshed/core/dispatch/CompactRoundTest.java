@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DevicePool;

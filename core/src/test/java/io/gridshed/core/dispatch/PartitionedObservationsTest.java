@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.observation.ObservationCodec;
@@ -13,7 +14,6 @@ import io.gridshed.core.observation.QueryExecutor;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.observation.proto.ObservationQuery;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;

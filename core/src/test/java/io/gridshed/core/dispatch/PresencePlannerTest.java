@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.selection.Presence;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;

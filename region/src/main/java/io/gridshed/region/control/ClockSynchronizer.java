@@ -1,6 +1,5 @@
 package io.gridshed.region.control;
 
-import java.util.stream.Collectors;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.replication.ReplicatedLog;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,8 +129,10 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
                 .toList();
         return otherSites.stream()
                 .gather(Gatherers.mapConcurrent(
-                        otherSites.size(), site -> Map.entry(site, sampleVoters(context.config().getVoters(site)))))
-                .filter(entry -> 2 * entry.getValue().size() > context.config().getVoters(entry.getKey()).size())
+                        otherSites.size(),
+                        site -> Map.entry(site, sampleVoters(context.config().getVoters(site)))))
+                .filter(entry -> 2 * entry.getValue().size()
+                        > context.config().getVoters(entry.getKey()).size())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 

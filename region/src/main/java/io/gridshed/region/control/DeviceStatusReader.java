@@ -137,8 +137,7 @@ final class DeviceStatusReader {
             long releaseMillis = lastCommand.getIsCurtailment() ? event.getCancelMillis() : lastCommand.getTimeMillis();
             // The device may have missed an amend that shortened the event.
             long scheduledEndMillis = event.revisions().stream()
-                    .mapToLong(revision ->
-                            RegionEvent.computeScheduledHardEndMillis(revision.spec()))
+                    .mapToLong(revision -> RegionEvent.computeScheduledHardEndMillis(revision.spec()))
                     .max()
                     .orElseThrow();
             curtailment

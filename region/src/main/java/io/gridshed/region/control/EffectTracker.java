@@ -1,7 +1,7 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.time.TimeSource;

@@ -1,7 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.proto.EventCounts;
-import io.gridshed.core.region.Bitmaps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.stream.IntStream;

@@ -1,6 +1,5 @@
 package io.gridshed.server.registry;
 
-import io.gridshed.core.region.RegionEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
@@ -19,6 +18,7 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventScope;

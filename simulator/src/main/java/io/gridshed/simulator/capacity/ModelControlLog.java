@@ -3,7 +3,7 @@ package io.gridshed.simulator.capacity;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;

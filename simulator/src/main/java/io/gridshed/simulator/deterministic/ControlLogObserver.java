@@ -4,7 +4,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RoundEntry;

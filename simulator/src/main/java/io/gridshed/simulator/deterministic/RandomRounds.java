@@ -6,7 +6,7 @@ import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.region.Bitmaps;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;

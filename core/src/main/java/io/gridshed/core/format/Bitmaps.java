@@ -1,4 +1,4 @@
-package io.gridshed.core.region;
+package io.gridshed.core.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
