@@ -4,15 +4,16 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.gridshed.core.device.HomeSizes;
 import io.gridshed.core.region.proto.EventScope;
+import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps previews of large scopes from scanning the directory each time. The sizes give only the ratio of homes to devices,
- * which changes slowly, and their lifetime is proportional to their cost: a minute per million devices. Thread-safe.
+ * which changes slowly. Thread-safe.
  */
 final class HomeSizeCache {
-    private static final long LIFETIME_NANOS_PER_DEVICE = 60_000;
+    private static final Duration LIFETIME = Duration.ofMinutes(2);
     private static final int MIN_DEVICE_COUNT = 10_000;
     private static final int MAX_ENTRY_COUNT = 256;
 
@@ -39,7 +40,7 @@ final class HomeSizeCache {
         }
         HomeSizes sizes = measureSizes.apply(region, scope);
         if (sizes.getDeviceCount() >= MIN_DEVICE_COUNT) {
-            entries.put(key, new Entry(sizes, nowNanos + sizes.getDeviceCount() * LIFETIME_NANOS_PER_DEVICE));
+            entries.put(key, new Entry(sizes, nowNanos + LIFETIME.toNanos()));
         }
         return sizes;
     }

@@ -15,8 +15,8 @@ class HomeSizeCacheTest {
     private int scanCount;
 
     @ParameterizedTest
-    @CsvSource({"100, 0, 2", "100000, 5, 1", "100000, 7, 2"})
-    void repeatsAScanAfterATimeProportionalToItsSize(long deviceCount, int ageSeconds, int expectedScanCount) {
+    @CsvSource({"100, 0, 2", "100000, 119, 1", "100000, 121, 2"})
+    void reusesOnlyARecentScanOfALargeScope(long deviceCount, int ageSeconds, int expectedScanCount) {
         var cache = new HomeSizeCache(() -> nowNanos, (_, _) -> {
             scanCount++;
             return new HomeSizes(new DeviceTable(), RoaringBitmap.bitmapOfRange(0, deviceCount));

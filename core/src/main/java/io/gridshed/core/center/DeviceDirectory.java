@@ -15,6 +15,7 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -121,12 +122,15 @@ public final class DeviceDirectory {
 
     /** Finds the devices whose home, substation or feeder is one of {@code names}. */
     public LabelMatch matchLabels(DeviceField field, Collection<String> names) {
-        Set<String> regions = new TreeSet<>();
+        var matchedLocations = new BitSet();
         var matchedValues = new RoaringBitmap();
         for (int index : table.findDevicesByName(field, names)) {
-            regions.add(getRegion(index));
+            matchedLocations.set(locationIndexes.getValue(index));
             matchedValues.add(table.getValue(field, index));
         }
+        Set<String> regions = new TreeSet<>();
+        matchedLocations.stream()
+                .forEach(location -> regions.add(locations.get(location).region()));
         return new LabelMatch(
                 regions,
                 names.stream()

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -41,6 +42,7 @@ public final class EventParticipants {
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
     private final ImmutableListMultimap<Integer, Command> commandsByPage;
+    private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
 
@@ -78,6 +80,8 @@ public final class EventParticipants {
             commands.add(new Command(change.releasedDevices(), "release:" + cause + position));
         }
         commandsByPage = DevicePages.indexByPage(commands, Command::devices);
+        strataByPage = DevicePages.indexByPage(
+                IntStream.range(0, strata.getStratumCount()).boxed().toList(), strata::getMembers);
     }
 
     /** @param cutMillis the region time at which the version's readings are taken */
@@ -120,9 +124,8 @@ public final class EventParticipants {
         int firstIndex = pageIndex * PAGE_SIZE;
         int[] stratumIndexes = new int[PAGE_SIZE];
         Arrays.fill(stratumIndexes, NO_STRATUM);
-        for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
-            int stratumIndex = stratum;
-            forEachSlot(strata.getMembers(stratum), firstIndex, slot -> stratumIndexes[slot] = stratumIndex);
+        for (int stratum : strataByPage.get(firstIndex)) {
+            forEachSlot(strata.getMembers(stratum), firstIndex, slot -> stratumIndexes[slot] = stratum);
         }
         String[] histories = new String[PAGE_SIZE];
         Arrays.fill(histories, "");
