@@ -4,6 +4,7 @@ import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.center.proto.Decision;
@@ -20,12 +21,14 @@ public final class ExemptionService {
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RequestRunner runner;
+    private final RequestRunner optOutRunner;
     private final ExemptionAdmission admission = new ExemptionAdmission(ConnectionBudget::readOpenFileLimit);
 
     public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);
+        optOutRunner = new RequestRunner(replica, new RequestBatcher(replica)::commitRequest);
     }
 
     public OperationResponse addExemption(Caller caller, ExemptionRequest request) {
@@ -33,11 +36,12 @@ public final class ExemptionService {
         long sequence = replica.readState(state -> state.getOutbox().getLastSequence());
         Restriction restriction =
                 RegionViews.createRestriction(ClusterConfig.CENTER + " " + sequence, caller.requestId(), request);
+        RequestRunner committer = request.kind() == ExemptionKind.OPT_OUT ? optOutRunner : runner;
         return admission.runRequest(
                 request.kind(),
                 settings.exemptionTimeout(),
                 deliveryTimeout -> runner.awaitDelivery(
-                        runner.commitRequest(
+                        committer.commitRequest(
                                 caller,
                                 "add_exemption",
                                 request,

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,9 +37,18 @@ public final class RequestRunner {
     private static final int MAX_DETAIL_LENGTH = 2000;
 
     private final CenterReplica replica;
+    private final Function<OperatorRequest, Decision> commitToLog;
 
     public RequestRunner(CenterReplica replica) {
+        this(
+                replica,
+                request -> CenterReplica.parseDecision(
+                        replica.appendEntry(CenterEntry.newBuilder().setRequest(request))));
+    }
+
+    RequestRunner(CenterReplica replica, Function<OperatorRequest, Decision> commitToLog) {
         this.replica = replica;
+        this.commitToLog = commitToLog;
     }
 
     /**
@@ -146,9 +156,9 @@ public final class RequestRunner {
             logStage(request, "received");
             setOperation.accept(request);
             logStage(request, "prepared");
-            byte[] result = replica.appendEntry(CenterEntry.newBuilder().setRequest(request));
+            Decision decision = commitToLog.apply(request.build());
             logStage(request, "committed");
-            return CenterReplica.parseDecision(result);
+            return decision;
         } catch (LogUnavailableException | OutcomeUnknownException e) {
             // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.
             throw createUnknownOutcome(request.getRequestId(), e);

@@ -128,6 +128,8 @@ public final class CenterState {
             case RESULT_VERSION -> {
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
             }
+            case REQUEST_BATCH ->
+                entry.getRequestBatch().getRequestsList().forEach(request -> decideOnce(request, nowMillis));
             case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());

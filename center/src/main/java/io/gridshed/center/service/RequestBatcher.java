@@ -1,0 +1,90 @@
+package io.gridshed.center.service;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.server.node.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Commits frequent requests in shared log entries, one entry at a time. However many arrive, they wait here and not in
+ * the log, where an emergency would wait behind them. The caller bounds their number. Thread-safe.
+ */
+final class RequestBatcher {
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_BATCH_BYTES = 48 << 10;
+
+    private record Submission(OperatorRequest request, CompletableFuture<Void> commit) {}
+
+    private final CenterReplica replica;
+    private final Queue<Submission> queue = new ArrayDeque<>();
+    private boolean isDraining;
+
+    RequestBatcher(CenterReplica replica) {
+        this.replica = replica;
+    }
+
+    /** Blocks and throws as {@link CenterReplica#appendEntry} does. {@code request} must have an operation. */
+    Decision commitRequest(OperatorRequest request) {
+        var submission = new Submission(request, new CompletableFuture<>());
+        if (enqueueSubmission(submission)) {
+            Thread.startVirtualThread(this::drainQueue);
+        }
+        Futures.awaitResult(submission.commit());
+        return replica.readState(state -> state.findDecision(request.getRequestId()))
+                .orElseThrow();
+    }
+
+    /** Returns whether the caller has to start {@link #drainQueue}. */
+    private synchronized boolean enqueueSubmission(Submission submission) {
+        queue.add(submission);
+        boolean wasDraining = isDraining;
+        isDraining = true;
+        return !wasDraining;
+    }
+
+    private void drainQueue() {
+        for (List<Submission> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            CenterEntry.Builder entry = CenterEntry.newBuilder();
+            batch.forEach(submission -> entry.getRequestBatchBuilder().addRequests(submission.request()));
+            try {
+                replica.appendEntry(entry);
+                batch.forEach(submission -> submission.commit().complete(null));
+                replica.getWaiter().sleepFor(BATCH_INTERVAL);
+            } catch (RuntimeException failure) {
+                // The waiting requests fail too, or each further batch would add a timeout to their wait.
+                batch.addAll(takeAllSubmissions());
+                batch.forEach(submission -> submission.commit().completeExceptionally(failure));
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** An empty batch ends the draining. */
+    private synchronized List<Submission> takeBatch() {
+        List<Submission> batch = new ArrayList<>();
+        int sizeBytes = 0;
+        while (!queue.isEmpty()) {
+            sizeBytes += queue.element().request().getSerializedSize();
+            if (sizeBytes > MAX_BATCH_BYTES && !batch.isEmpty()) {
+                break;
+            }
+            batch.add(queue.remove());
+        }
+        isDraining = !batch.isEmpty();
+        return batch;
+    }
+
+    private synchronized List<Submission> takeAllSubmissions() {
+        List<Submission> submissions = List.copyOf(queue);
+        queue.clear();
+        return submissions;
+    }
+}
