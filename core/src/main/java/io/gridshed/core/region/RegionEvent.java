@@ -120,7 +120,7 @@ public record RegionEvent(
 
     /**
      * Returns the event as it was after the entry at {@code controlIndex}, or nothing if it did not exist then. The
-     * result has no controller state, and has a design only if a device had been selected.
+     * result has a design and a lead only if a device had been selected, which fixes both. It has no other controller state.
      */
     public Optional<RegionEvent> findAsOf(long controlIndex) {
         List<EventRevision> earlierRevisions = getPrefix(revisions, EventRevision::logIndex, controlIndex);
@@ -144,7 +144,9 @@ public record RegionEvent(
                 getPrefix(rounds, round -> round.change().logIndex(), controlIndex),
                 earlierChanges,
                 selected.isEmpty() ? EventDesign.getDefaultInstance() : EventDesigns.getAsOf(design, controlIndex),
-                ControllerState.getDefaultInstance(),
+                ControllerState.newBuilder()
+                        .setLeadMillis(selected.isEmpty() ? 0 : controllerState.getLeadMillis())
+                        .build(),
                 assigned,
                 selected));
     }
