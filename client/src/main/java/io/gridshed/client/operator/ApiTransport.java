@@ -93,22 +93,19 @@ final class ApiTransport implements AutoCloseable {
     private InputStream tryEveryNode(ApiRequest request) throws InterruptedException {
         Duration hedgeDelay = requireNonNullElse(
                 request.hedgeDelay(), request.attemptTimeout().multipliedBy(2));
-        var completions = new ExecutorCompletionService<InputStream>(Thread::startVirtualThread);
-        var nodeIndexByAttempt = new IdentityHashMap<Future<InputStream>, Integer>();
         int firstIndex = preferredIndex;
         Queue<Integer> dueIndexes = new ArrayDeque<>();
         IntStream.range(0, nodes.size()).forEach(offset -> dueIndexes.add((firstIndex + offset) % nodes.size()));
         Queue<Integer> failedIndexes = new ArrayDeque<>();
         long retryDeadlineNanos = System.nanoTime() + request.attemptTimeout().toNanos();
-        try {
+        try (var attempts = new HedgedAttempts<InputStream>(Thread::startVirtualThread)) {
             while (true) {
                 if (!dueIndexes.isEmpty()) {
                     int nodeIndex = dueIndexes.remove();
-                    nodeIndexByAttempt.put(
-                            completions.submit(() -> sendToNode(nodes.get(nodeIndex), request)), nodeIndex);
+                    attempts.startAttempt(nodeIndex, () -> sendToNode(nodes.get(nodeIndex), request));
                 }
-                Future<InputStream> attempt = completions.poll(hedgeDelay.toNanos(), TimeUnit.NANOSECONDS);
-                if (attempt == null) {
+                HedgedAttempts.Completion<InputStream> completion = attempts.pollCompletion(hedgeDelay.toNanos());
+if (completion == null) {
                     if (dueIndexes.isEmpty()
                             && !failedIndexes.isEmpty()
                             && System.nanoTime() - retryDeadlineNanos < 0) {
@@ -116,21 +113,15 @@ final class ApiTransport implements AutoCloseable {
                     }
                     continue;
                 }
-                int nodeIndex = requireNonNull(nodeIndexByAttempt.remove(attempt));
-                if (attempt.state() == Future.State.SUCCESS) {
-                    preferredIndex = nodeIndex;
-                    return attempt.resultNow();
-                }
-                Throwable failure = attempt.exceptionNow();
-                failedIndexes.add(nodeIndex);
-                boolean isLastAttempt = dueIndexes.isEmpty() && nodeIndexByAttempt.isEmpty();
-                if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
+                if (completion.isSuccessful()) { preferredIndex = completion.nodeIndex(); return completion.future().resultNow(); }
+Throwable failure = completion.future().exceptionNow();
+failedIndexes.add(completion.nodeIndex());
+boolean isLastAttempt = dueIndexes.isEmpty() && attempts.getPendingCount() == 0;
+if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
                     Throwables.throwIfUnchecked(failure);
                     throw new IllegalStateException(failure);
                 }
             }
-        } finally {
-            nodeIndexByAttempt.keySet().forEach(attempt -> attempt.cancel(true));
         }
     }
 

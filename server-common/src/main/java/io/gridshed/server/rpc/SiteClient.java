@@ -1,5 +1,6 @@
 package io.gridshed.server.rpc;
 
+import io.gridshed.client.operator.HedgedAttempts;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -64,45 +65,33 @@ public final class SiteClient implements SiteCaller {
     @Override
     public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        var completions = new ExecutorCompletionService<R>(EXECUTOR);
-        var nodeIndexByAttempt = new IdentityHashMap<Future<R>, Integer>();
         Status lastStatus = Status.DEADLINE_EXCEEDED;
         int nextIndex = preferredIndex;
         long nextAttemptNanos = System.nanoTime();
-        try {
+        try (var attempts = new HedgedAttempts<R>(EXECUTOR)) {
             while (!deadline.isExpired()) {
-                if (nextAttemptNanos - System.nanoTime() <= 0 && nodeIndexByAttempt.size() < channels.size()) {
-                    while (nodeIndexByAttempt.containsValue(nextIndex)) {
+                if (nextAttemptNanos - System.nanoTime() <= 0 && attempts.getPendingCount() < channels.size()) {
+                    while (attempts.hasPendingAttempt(nextIndex)) {
                         nextIndex = (nextIndex + 1) % channels.size();
                     }
                     Channel channel = applyDeadline(channels.get(nextIndex), deadline);
-                    nodeIndexByAttempt.put(completions.submit(() -> request.apply(channel)), nextIndex);
+                    attempts.startAttempt(nextIndex, () -> request.apply(channel));
                     nextIndex = (nextIndex + 1) % channels.size();
                     nextAttemptNanos = System.nanoTime() + hedgeDelay.toNanos();
                 }
                 long waitNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
-                if (nodeIndexByAttempt.size() < channels.size()) {
+                if (attempts.getPendingCount() < channels.size()) {
                     waitNanos = Math.min(waitNanos, nextAttemptNanos - System.nanoTime());
                 }
-                Future<R> attempt = completions.poll(waitNanos, TimeUnit.NANOSECONDS);
-                if (attempt == null) {
-                    continue;
-                }
-                int nodeIndex = Objects.requireNonNull(nodeIndexByAttempt.remove(attempt));
-                try {
-                    R response = attempt.get();
-                    preferredIndex = nodeIndex;
-                    return response;
-                } catch (ExecutionException e) {
-                    lastStatus = getRetryableStatus(Objects.requireNonNull(e.getCause()));
-                    nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
-                }
+                HedgedAttempts.Completion<R> completion = attempts.pollCompletion(waitNanos);
+if (completion == null) { continue; }
+if (completion.isSuccessful()) { preferredIndex = completion.nodeIndex(); return completion.future().resultNow(); }
+lastStatus = getRetryableStatus(completion.future().exceptionNow());
+nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw Status.CANCELLED.withCause(e).asRuntimeException();
-        } finally {
-            nodeIndexByAttempt.keySet().forEach(attempt -> attempt.cancel(true));
         }
         throw Status.UNAVAILABLE
                 .withDescription("site=%s did not answer within %d ms (last status: %s %s)"
