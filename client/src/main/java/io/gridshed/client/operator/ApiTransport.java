@@ -1,6 +1,5 @@
 package io.gridshed.client.operator;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
@@ -20,12 +19,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 
@@ -105,7 +100,7 @@ final class ApiTransport implements AutoCloseable {
                     attempts.startAttempt(nodeIndex, () -> sendToNode(nodes.get(nodeIndex), request));
                 }
                 HedgedAttempts.Completion<InputStream> completion = attempts.pollCompletion(hedgeDelay.toNanos());
-if (completion == null) {
+                if (completion == null) {
                     if (dueIndexes.isEmpty()
                             && !failedIndexes.isEmpty()
                             && System.nanoTime() - retryDeadlineNanos < 0) {
@@ -113,11 +108,14 @@ if (completion == null) {
                     }
                     continue;
                 }
-                if (completion.isSuccessful()) { preferredIndex = completion.nodeIndex(); return completion.future().resultNow(); }
-Throwable failure = completion.future().exceptionNow();
-failedIndexes.add(completion.nodeIndex());
-boolean isLastAttempt = dueIndexes.isEmpty() && attempts.getPendingCount() == 0;
-if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
+                if (completion.isSuccessful()) {
+                    preferredIndex = completion.nodeIndex();
+                    return completion.future().resultNow();
+                }
+                Throwable failure = completion.future().exceptionNow();
+                failedIndexes.add(completion.nodeIndex());
+                boolean isLastAttempt = dueIndexes.isEmpty() && attempts.getPendingCount() == 0;
+                if (isLastAttempt || !(failure instanceof ProblemException e && isRetryable(e.getProblem()))) {
                     Throwables.throwIfUnchecked(failure);
                     throw new IllegalStateException(failure);
                 }

@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.observation.proto.MomentSums;
+import io.gridshed.core.statistics.Variances;
 
 /** The count, mean and variance of a sample of power values. Unlike a running mean, it needs no division per value. */
 final class Moments {
@@ -45,6 +46,6 @@ final class Moments {
 
     /** Returns the sample variance, or 0 for fewer than 2 values. */
     double getVariance() {
-        return count < 2 ? 0 : Math.max(0, (sumOfSquares - sum * sum / count) / (count - 1));
+        return Variances.computeSampleVariance(count, sum, sumOfSquares);
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.core.verification;
 
+import io.gridshed.core.statistics.Variances;
+
 /** The sums behind the standard error of one stratum's shed. Not thread-safe. */
 public final class StratumStatistics {
     private long treatedCount;
@@ -84,8 +86,7 @@ public final class StratumStatistics {
             return controlVariance + treatedVariance;
         }
         double sampleVariance =
-                Math.max(0, unweightedSquaredResidualSum - unweightedResidualSum * unweightedResidualSum / controlCount)
-                        / (controlCount - 1);
+                Variances.computeSampleVariance(controlCount, unweightedResidualSum, unweightedSquaredResidualSum);
         return sampleVariance * ((double) treatedCount * treatedCount / controlCount + treatedCount);
     }
 }

@@ -1,7 +1,7 @@
 package io.gridshed.server.rpc;
 
-import io.gridshed.client.operator.HedgedAttempts;
 import com.google.common.base.Throwables;
+import io.gridshed.client.operator.HedgedAttempts;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -15,15 +15,11 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.EnumSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -84,10 +80,15 @@ public final class SiteClient implements SiteCaller {
                     waitNanos = Math.min(waitNanos, nextAttemptNanos - System.nanoTime());
                 }
                 HedgedAttempts.Completion<R> completion = attempts.pollCompletion(waitNanos);
-if (completion == null) { continue; }
-if (completion.isSuccessful()) { preferredIndex = completion.nodeIndex(); return completion.future().resultNow(); }
-lastStatus = getRetryableStatus(completion.future().exceptionNow());
-nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+                if (completion == null) {
+                    continue;
+                }
+                if (completion.isSuccessful()) {
+                    preferredIndex = completion.nodeIndex();
+                    return completion.future().resultNow();
+                }
+                lastStatus = getRetryableStatus(completion.future().exceptionNow());
+                nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -40,6 +40,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     private final SimulatedCluster cluster;
     private final HomeNetwork homeNetwork;
     private final List<Route> routes;
+    private @Nullable ControlPlane control;
     private @Nullable GatewayDependencies dependencies;
     private @Nullable GatewayDriver gateway;
     private @Nullable RegionObservations observations;
@@ -61,7 +62,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     }
 
     ControlPlane getControl() {
-        return (ControlPlane) requireNonNull(dependencies).control();
+        return requireNonNull(control);
     }
 
     DigestExchange getDigests() {
@@ -129,6 +130,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     @Override
     public void startGateway(
             NodeContext node, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer) {
+        this.control = control;
         Host host = process.getHost();
         dependencies =
                 new GatewayDependencies(control, digests, readingSink, host, host.getSite(), cluster.getNodeLists());
