@@ -110,20 +110,8 @@ final class BlockCodec {
 
         private final ByteReader input = new ByteReader();
         private final ReadingRun run = new ReadingRun();
-        private final long firstInterval;
-        private final long endInterval;
         private int energyWattHours;
         private boolean hasRun;
-
-        Decoder() {
-            this(Long.MIN_VALUE, Long.MAX_VALUE);
-        }
-
-        /** Creates a decoder whose runs have undefined energies outside these intervals. */
-        Decoder(long firstInterval, long endInterval) {
-            this.firstInterval = firstInterval;
-            this.endInterval = endInterval;
-        }
 
         void openBlock(byte[] block) {
             input.openRange(block);
@@ -174,19 +162,8 @@ final class BlockCodec {
                 run.appliedEpoch = input.readVarint();
                 run.appliedIndex = input.readVarint();
             }
-            int endOffset = run.deviceIndex < firstDeviceIndex ? 0 : findOffset(endInterval);
-            if (endOffset > 0) {
-                decodeEnergies(run.energyWattHours, skipEnergies(findOffset(firstInterval)), endOffset);
-            }
-            if (endOffset < run.readingCount) {
-                decodeEnergies(
-                        run.energyWattHours, endOffset + skipEnergies(run.readingCount - endOffset), run.readingCount);
-            }
-        }
-
-        private int findOffset(long interval) {
-            return (int)
-                    (Math.clamp(interval, run.firstInterval, run.firstInterval + run.readingCount) - run.firstInterval);
+            int skippedCount = run.deviceIndex < firstDeviceIndex ? skipEnergies(run.readingCount) : 0;
+            decodeEnergies(run.energyWattHours, run.readingCount - skippedCount);
         }
 
         /**
@@ -230,11 +207,11 @@ final class BlockCodec {
             return (int) ((pairs * 0x0001_0001_0001_0001L) >>> 48);
         }
 
-        private void decodeEnergies(int[] values, int startOffset, int endOffset) {
+        private void decodeEnergies(int[] values, int count) {
             byte[] bytes = input.getArray();
             int position = input.getPosition();
             int value = energyWattHours;
-            for (int offset = startOffset; offset < endOffset; offset++) {
+            for (int offset = 0; offset < count; offset++) {
                 int next = bytes[position++];
                 int zigzag = next & 0x7F;
                 for (int shift = 7; next < 0; shift += 7) {

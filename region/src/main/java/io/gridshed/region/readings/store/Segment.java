@@ -94,11 +94,8 @@ final class Segment implements AutoCloseable {
     }
 
     /** Passes the runs of the queried devices to {@code consumer}, and opens only their blocks. */
-    static void scanRuns(
-            ReadingQuery query,
-            BlockCodec.Decoder decoder,
-            IntFunction<byte[]> loadBlock,
-            Consumer<ReadingRun> consumer) {
+    static void scanRuns(ReadingQuery query, IntFunction<byte[]> loadBlock, Consumer<ReadingRun> consumer) {
+        var decoder = new BlockCodec.Decoder();
         int openBlock = -1;
         for (int device = query.findNextDevice(0);
                 device < query.endDeviceIndex();

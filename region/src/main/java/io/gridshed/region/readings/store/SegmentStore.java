@@ -118,7 +118,6 @@ public final class SegmentStore implements ReadingStore {
         long endInterval = firstInterval + block.getIntervalCount();
         BlockExtracts extracts = batchExtracts;
         boolean isInBatch = extracts.coversQuery(query);
-        var decoder = new BlockCodec.Decoder(firstInterval, endInterval);
         Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         viewLock.readLock().lock();
         try (var decompressor = new ZstdDecompressCtx()) {
@@ -129,7 +128,6 @@ public final class SegmentStore implements ReadingStore {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
                         Segment.scanRuns(
                                 query,
-                                decoder,
                                 index -> isInBatch
                                         ? extracts.readBlock(segment, index, decompressor)
                                         : segment.readBlock(index, decompressor),
