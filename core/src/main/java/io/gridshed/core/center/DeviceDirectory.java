@@ -181,8 +181,8 @@ public final class DeviceDirectory {
         return table.findOwnedDevices(index -> locationIndexes.getValue(index) == locationIndex);
     }
 
-    void prefetchRecords(List<DeviceRecord> devices) {
-        table.prefetchRecords(devices);
+    Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> devices) {
+        return table.prefetchRecords(devices);
     }
 
     /** Adds a device that is not in the directory, and returns its index. */

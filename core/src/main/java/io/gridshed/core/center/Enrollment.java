@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -75,10 +76,10 @@ final class Enrollment {
         List<TransferRecord> returning = new ArrayList<>();
         List<String> skippedIds = new ArrayList<>();
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
-        List<DeviceRecord> devices = new ArrayList<>(batch.getDevicesList());
-        batch.getPackedDevicesList().forEach(packed -> devices.addAll(PackedRecords.decodeRecords(packed)));
-        directory.prefetchRecords(devices);
-        for (DeviceRecord device : devices) {
+        Iterable<DeviceRecord> devices = Iterables.concat(
+                batch.getDevicesList(),
+                Iterables.concat(Lists.transform(batch.getPackedDevicesList(), PackedRecords::decodeRecords)));
+        for (DeviceRecord device : directory.prefetchRecords(devices)) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTable.NOT_FOUND) {
                 enrolled.add(addDevice(

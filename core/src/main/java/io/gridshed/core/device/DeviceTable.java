@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.ColumnPage;
@@ -35,6 +36,9 @@ import org.roaringbitmap.RoaringBitmapWriter;
 public final class DeviceTable {
     /** The indexes of a smaller table are rebuilt in milliseconds. */
     private static final int MIN_PARALLEL_DEVICE_COUNT = 100_000;
+
+    /** With many more, the first slots and their page translations are evicted before their use. */
+    private static final int PREFETCH_COUNT = 64;
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
@@ -148,10 +152,13 @@ public final class DeviceTable {
         return writer.get();
     }
 
-    /** Speeds up the lookups of the devices and homes of {@code records}, which may be a few thousand. */
-    public void prefetchRecords(List<DeviceRecord> records) {
-        deviceIds.prefetchSlots(Lists.transform(records, DeviceRecord::getDeviceId));
-        homeIds.prefetchSlots(Lists.transform(records, DeviceRecord::getHomeId));
+    /** Iterates over {@code records}, and loads the slots of the next few devices and homes ahead of their lookups. */
+    public Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> records) {
+        return Iterables.concat(Iterables.transform(Iterables.partition(records, PREFETCH_COUNT), group -> {
+            deviceIds.prefetchSlots(Lists.transform(group, DeviceRecord::getDeviceId));
+            homeIds.prefetchSlots(Lists.transform(group, DeviceRecord::getHomeId));
+            return group;
+        }));
     }
 
     /** Writes the record's fields. The key generation is only raised, and a known meter range stays known. */

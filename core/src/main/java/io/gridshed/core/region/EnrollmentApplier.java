@@ -38,8 +38,7 @@ final class EnrollmentApplier {
         int firstNewIndex = data.registry.getDeviceCount();
         Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
         var reassigned = new RoaringBitmap();
-        data.devices.prefetchRecords(records);
-        for (DeviceRecord record : records) {
+        for (DeviceRecord record : data.devices.prefetchRecords(records)) {
             int previousCount = data.devices.getDeviceIds().getCount();
             int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
             if (deviceIndex == previousCount) {
