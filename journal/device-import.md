@@ -96,3 +96,49 @@ Unicode form is now refused. The check does not compare against names that are a
 Neither gain exceeds the noise, and the prefetch was removed from this path again. The check takes 17-22 s on one thread, with a flat profile: attributes 28%,
 tokenizing 25% and duplicate identifiers 13% of the center's request threads. The rest is bound by the machine's CPU. A real gain needs a check that is split by lines
 across threads and still reports the first defect.
+
+## Toward 20 s on separate machines
+
+With a center of three 4-core machines, four regions of five voters and about 500 Mbit/s (62 MB/s) per machine, 5M devices took 53-56 s, and 1.8M into
+one region 40 s. Each batch of 8,000 paid, in series, for building its message, a round trip, five transfers, a commit and its apply. The pacer added status calls, each of which
+recounts the region's devices.
+
+The file is that of `peak-event`: 400 MB, with feeders in random order. CPU times are from a busy, shared 32-core virtual machine, on which one
+build's apply took from 8 to 17 s. Rooflines are estimates.
+
+| Stage | Roofline | Measured |
+|---|---|---|
+| Upload, overlapped with the check | 6.4 s of the link | About 8 s for both, on separate machines |
+| Check | 1 µs per row: 1.3 s on 4 cores | 23-35 s of CPU with compilation and collection, 5-8 s of it on the request's thread |
+| Center's replication and delivery | Three copies of 18 bytes per device: 4.4 s of the link | 90 MB of batches |
+| Center's apply, one thread | Two overlapped cache misses and 15 stores, 0.3 µs: 1.5 s | 8-13 s of CPU |
+| Largest region: replication; apply | 2.1 s of the link; 0.5 s | Not timed; 3 µs per device before the last two changes below |
+
+Nothing may be committed before the last row is checked, so the two halves add up to a roofline of about 11 s.
+
+| Change | Measured by | Before | After |
+|---|---|---|---|
+| The first three below (8e901dd1) | Whole import on separate machines, one run | 53-56 s | 33.6 s |
+| Blocks of rows are parsed on three threads | Upload and check; different machines | 17-22 s | About 8 s |
+| `PackedRecords`: changed values only, shared prefixes, a dictionary of labels | Bytes per device | About 60, computed | 18 |
+| Six messages under way, each naming its predecessor; a lead per region | Not timed alone | | |
+| Three appends in a region's log at a time, and five at the center | Not timed; it needs separate machines | | |
+| Plain numbers and ASCII names skip the regular expression and the normalizer | CPU of the check, three runs side by side | 37.8-38.4 s | 32.1-35.0 s |
+| The feeder index sorts its additions | CPU of the center's apply, the same runs | 13.5-14.7 s | 12.0-13.3 s |
+| Hash slots are prefetched 64 records ahead | The same, in three further runs | 13.3-16.0 s | 8.2-12.6 s |
+
+**The 20 s target is not shown.** In the 33.6 s run the commit went at 240,000 devices a second, or 33 ms per batch. That fits three batches in flight at the center
+as well as one at a time in the largest region, so we widened both without finding out which was the limit.
+
+- **Order.** A message names the sequence before it, and the state machine rejects one that is early. `SequenceGate` only keeps such rejections rare. Larger batches
+  would have been simpler, but an emergency waits for the entries ahead of it. It can now find five batches ahead at the center and three in a region, of 13-25 ms each.
+- **The first defect.** Threads check rows singly; the request's thread compares identifiers in the file's order and reports the lowest line. The only other state between rows
+  is each column's decimal mark, and a block that started with outdated marks is parsed again. A test compares 300 random files, cut at random sizes, with one reader.
+- **Prefetching a whole batch** (c1d579a7) gained nothing, as it had once before: 13.6-16.0 s against 13.2-15.1 s. Presumably 16,000 slots do not survive until their use.
+- **Doubling an identifier table** held the center's lock. The last 3% of additions before it now share the work. The slowest batch fell only from 0.6-0.9 s to 0.2-0.75 s of CPU;
+  the profile attributes about 0.5 s in all to zeroing new tables, whose pages are slow to fault in on this machine. It may cost about as much throughput as the feeder index gains.
+
+### Credentials
+
+Exporting 5M credentials with one bootstrap node (383 MB) took 7.4-9.6 s on the busy machine, with 2.8 s of CPU on the server and 11-13 s in the client. With five nodes a row
+has about 136 bytes, which is 11 s of one machine's link. gzip at level 1 leaves 25 bytes, or 2 s, for about 1 µs per row (zlib on 500,000 generated rows). CSV exports now use it. It has not been timed on separate machines.

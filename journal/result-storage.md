@@ -64,3 +64,29 @@ The first of those two runs had a 50 s event. Its total was 6.4% above the truth
 
 The same scenario with 400,000 devices, three replicas and the simulator on 4 cores loaded its history in 220 s. The disk peaked at 3.9 GB, and held
 0.7 GB after the merges. A node took 1.8 GB of memory. The result took 6.6 s, and was 3.3% low with a standard error of 2.8%.
+
+## Toward 10 s for 1.4M devices
+
+| Stage, for 1.4M rows and a short event | Roofline (estimated) | Measured on a busy, shared machine |
+|---|---|---|
+| Decompress and decode about 9 days of whole partitions, in two passes | 1,300 to 2,600 varints at 1 ns: 1.3-2.6 µs per row | 7 µs per row on a real node; 14 with incompressible readings |
+| Profiles and baselines | 1 µs | About 9 µs |
+| SHA-256 of 1.5 KB of inputs, the leaf and one tree node; the row's text | 1.5 µs | About 6 µs |
+| Whole computation | 5 µs, or 7 s of CPU | About 25 µs, or 35 s of CPU (`result-history` at 200,000 devices, extrapolated) |
+| Sending 66 MB to four followers at 500 Mbit/s | 4.3 s | Not measured |
+
+The transfer came after the computation. **Pages are now committed while later ones are computed**, which replaces "compute everything, then append" above: `PartWriter` holds pages back only until one differs from the
+previous version's, so a recomputation that changes nothing still writes nothing. The leader also drops its copy of each page once it is committed, and dense pages no longer fill the 56 MB cache, which held 1% of them.
+
+The computation's profile is flat, and two attempts on it failed. In `VerifierBenchmark 300000 4 2`, side by side and twice, they took warm runs from 12.6-14.6 s of CPU to 13.1-14.4 s, and first runs from 23.0-25.6 s to 20.9-22.1 s, with the same root:
+
+- Skipping the readings of a run outside the query (9f730457) only moved time from decoding to skipping, since each value is a difference. It was removed.
+- Encoding a row without streams lowered that code's share of the profile from 11% to 7%, and stays.
+
+**The target is not shown**: no run at full size followed. The figures suggest about 6 s on 8 cores and 10-11 s on 4. Two larger steps were not built: spilling the first pass's profiles to disk, for an estimated 20%, and
+dividing the pages among the voters, which needs a registry that is readable as of a cut.
+
+## Typed entries
+
+Both logs carried results as `bytes`, behind an extension interface at the center and a wrapper of the whole log in a region. A message field has the same wire format, so the fields kept their numbers and changed their type.
+No stored byte or format version changed.
