@@ -74,7 +74,7 @@ now counts for the event of the curtailment that the device holds.
 
 ## Independent review
 
-A reviewer who wrote none of the code read it at a3131a77, and found no way to forge a token, to end a newer curtailment with one, or to reuse a nonce. AES, Key Wrap
+A model that had written none of the code read it at a3131a77, and found no way to forge a token, to end a newer curtailment with one, or to reuse a nonce. AES, Key Wrap
 and HKDF, written in Python from the protocol page, reproduce RFC 3394's vector 4.1, the token key and the token. The rest is by reading.
 
 | Question | Finding |

@@ -87,3 +87,21 @@ some seeds, and required a release before every redirect instead of only after a
 
 The last run repeats the range whose failures we had just fixed, so it is no independent sample. Most late faults needed two site
 losses with no backup between them. The restore infers the center's state from what the cells happen to hold, and we expect the next fault there.
+
+That run covered 271 simulated days, and took about 15 minutes in up to 176 processes on 8-core virtual machines.
+
+| Case | Occurrences | Seeds |
+|---|---:|---:|
+| Two nodes believe that they lead | 171,364 | 61,654 |
+| A disk loses committed entries | 269,231 | 61,068 |
+| A last entry is torn | 122,338 | 49,247 |
+| A sender pauses | 1,595,226 | 71,552 |
+| A round commits after its event's cancel or end | 57,026 | 30,831 |
+| A curtailed device is exempted | 115,919 | 54,803 |
+| A curtailed device is moved | 107,474 | 48,089 |
+| An import sets a home | 219,846 | 53,407 |
+| An OpenADR event changes | 33,826 | 14,848 |
+| A cell is rebuilt empty | 34,612 | 25,032 |
+| A cell is restored | 14,852 | 12,423 |
+| The center is restored | 14,299 | 11,692 |
+| A result version is checked (P8) | 5,415,450 | 49,766 |

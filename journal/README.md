@@ -1,0 +1,125 @@
+# Journal
+
+Each entry records a design decision or a run: the problem, the options with their numbers, and what failed. An entry describes the code at its time;
+[docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54.
+
+## Audits and runs at scale
+
+- [Worst cases on separate machines](worst-cases.md)
+- [One node per machine](separate-machines.md)
+- [Fault audit with five voters and corrupt disks](five-voter-audit.md)
+- [Fault audit at 5M devices](final-audit.md)
+- [Fault audit on separate machines](fault-audit.md)
+- [Design review](design-review.md)
+- [The baseline](baseline.md)
+- [Comparing with MQTT brokers](peer-comparison.md)
+- [Earlier measurements](earlier-measurements.md)
+
+## Selection and control
+
+- [Selecting devices without a sort or a scan](dispatch-selection.md)
+- [A round's entry that does not grow with the region](constant-size-rounds.md)
+- [Capacity that an event could not reach](stranded-capacity.md)
+- [A pass that is linear in the events](many-events.md)
+- [From the operator's request to the first push](control-path.md)
+- [What the controller feeds back on](dispatch-feedback.md)
+- [Controlling appliances that respond late](settling-control.md)
+
+## Commands and the registry
+
+- [Shadow table: one shared immutable record per decision](shadow-table.md)
+- [When a region acknowledges a release](acknowledgement.md)
+- [Delivering from the center to the regions](center-delivery.md)
+- [Fences and batches between the center and a cell](fenced-delivery.md)
+- [Who knows that a device is exempt](restriction-coverage.md)
+- [Imports that keep a protection](protective-imports.md)
+- [Importing 5M devices](device-import.md)
+- [Region time](region-clock.md)
+
+## Device protocol
+
+- [CoAP or MQTT as the main transport](device-transports.md)
+- [Device wire protocol and session handshake](device-wire-protocol.md)
+- [Sessions, keepalives and metering in the agent](device-sessions.md)
+- [Timeouts and retries on the device](device-retries.md)
+- [Fewer datagrams from an idle device](idle-traffic.md)
+- [A release that needs no session](release-token.md)
+- [Coverage-guided fuzzing of the device protocol](protocol-fuzzing.md)
+
+## Gateway
+
+- [Gateway roofline](gateway-roofline.md)
+- [Gateway threads, and the first profiles](gateway-profiling.md)
+- [The datagram path](datagram-path.md)
+- [Which node pushes, and when](gateway-push.md)
+- [Gateway: when to refuse a device, and from which address to answer](gateway-refusals-and-addresses.md)
+- [Partitioned observations](partitioned-observations.md)
+- [One overload policy](overload-policy.md)
+- [Retries that sustain an overload](retry-collapse.md)
+- [Commands during a reconnect storm](reconnect-storm-commands.md)
+- [Draining a storm's backlog](storm-backlog.md)
+
+## Replication and recovery
+
+- [Making Ratis safe with old disks, retransmissions and leader changes](ratis-safeguards.md)
+- [The read barrier: a quorum read, not a no-op entry](read-barrier.md)
+- [How soon a cell replaces a silent leader](failover-time.md)
+- [A torn last log entry](torn-log-tail.md)
+- [Three faults of a voter that awaits a snapshot](snapshot-transfer.md)
+- [Where a restarting cell's time goes](cell-restart.md)
+- [A node that serves 5 s after its start](start-time.md)
+- [Detecting a site that starts from old disks](site-rollback.md)
+- [Backup and restore](backup-and-restore.md)
+- [Upgrading a running cluster](upgrade.md)
+
+## Readings and results
+
+- [The reading store: sorted segment files, not RocksDB](reading-store.md)
+- [Readings of moved devices, and chunks that cannot be stored](moved-readings.md)
+- [Meter files](meter-files.md)
+- [Faulty meters](faulty-meters.md)
+- [The default verification method](default-verification-method.md)
+- [Control groups that are small or have no history](small-control-groups.md)
+- [A control group for every home, and an interval that holds for two controls](placebo-intervals.md)
+- [Why short events verified wrong](short-event-bias.md)
+- [Windows, shared intervals and one counterfactual](shared-intervals.md)
+- [What a result version stores](result-storage.md)
+- [Results of hundreds of feeder events](small-results.md)
+- [Results after a rebuild or restore, and views](results-after-a-loss.md)
+
+## Operator interfaces
+
+- [Tokens, routes and errors of the operator API](operator-api.md)
+- [Least privilege](least-privilege.md)
+- [Keeping capacity for an emergency](overload.md)
+- [Status in 50 ms](status-latency.md)
+- [OpenADR: one log entry for the document and its dispatch](openadr.md)
+- [A console that does not report more than it knows](web-console.md)
+- [Keeping the console's statements true](console-state.md)
+- [Installing and changing a running cluster](deployment.md)
+- [Rotating secrets](secret-rotation.md)
+
+## The process
+
+- [Calls between nodes](node-rpc.md)
+- [One runner for background tasks](background-tasks.md)
+- [A heap that follows the live data](heap-size.md)
+- [What Raft, RPC and periodic tasks cost an idle node](idle-control-cost.md)
+- [Sessions, collector, batching and keepalive on real processes](runtime-trade-offs.md)
+- [Fifteen JVMs and a simulator on one machine](shared-machine.md)
+- [Shortening a burst of 1.4M commands on one machine](burst-on-one-machine.md)
+
+## Simulator and checkers
+
+- [Running millions of agents in one process](simulator-event-loops.md)
+- [The simulator's CPU per datagram, and the set-up of a run](simulator-cost.md)
+- [A simulator that hides less](simulator-strictness.md)
+- [Appliance models, and what "no comfort limit is crossed" can mean](appliance-comfort.md)
+- [Late appliances and imperfect meters in the simulator](field-appliances.md)
+- [Injecting server faults from outside, without root](fault-injection.md)
+- [What the history records, and how truth is summed](history-and-truth.md)
+- [History checker](history-checker.md)
+- [A deterministic simulation of the whole system](deterministic-simulation.md)
+- [Simulating every operator operation](simulated-operations.md)
+- [Faults that the deterministic simulation found](simulation-findings.md)
+- [Spin models small enough for every test run](model-checking.md)
