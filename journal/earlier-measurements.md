@@ -60,6 +60,33 @@ Shed in the last 10 minutes of a 3-hour event, against a target set from `capaci
 | 95% of the capacity | +1.1% | -2.1% | -1.6% | -5.8% |
 | 105% | -6.3% | -19% | -12% | -12% |
 
+## Verified totals
+
+[`EventAccuracyStudy`](../docs/verification-methods.md#against-the-simulators-truth), as the manual had it at 39bdb798, also before that change of the rounds.
+Events last 9 to 16 minutes, and `field_hold` an hour. A cell with two figures is for the first and the second event.
+
+| Timeline | Fleet | Devices | Seeds | Bias, % | Standard deviation, % | Intervals that cover the truth |
+|---|---|---|---|---|---|---|
+| `single` | `physical` | 100 | 400 | −3.5 | 43.7 | 376 |
+| `single` | `physical` | 400 | 400 | −1.1 | 16.8 | 381 |
+| `single` | `physical` | 1600 | 400 | +0.2 | 7.9 | 379 |
+| `single` | `physical` | 5000 | 200 | −0.6 | 3.8 | 189 |
+| `after_amend` | `physical` | 5000 | 200 | +2.3, −2.8 | 5.3, 3.6 | 199, 200 |
+| `after_rest` | `physical` | 5000 | 200 | −0.4, +1.1 | 3.0, 3.7 | 188, 192 |
+| `after_rest` | `physical` | 40000 | 150 | +0.0, −0.1 | 1.1, 1.5 | 139, 147 |
+| `back_to_back` | `physical` | 5000 | 200 | −0.2, −2.0 | 2.8, 3.4 | 198, 191 |
+| `displacing` | `physical` | 5000 | 200 | −1.0, +0.4 | 4.3, 2.8 | 193, 196 |
+| `feeder_emergency` | `physical` | 5000 | 200 | −0.6, −0.2 | 4.2, 14.6 | 190, 188 |
+| `late_amend` | `physical` | 5000 | 200 | −0.7 | 4.0 | 189 |
+| `late_devices` | `physical` | 5000 | 200 | +0.3 | 5.3 | 194 |
+| `overlapping` | `physical` | 5000 | 200 | −0.5, +0.2 | 4.4, 2.7 | 196, 191 |
+| `ramped` | `physical` | 5000 | 200 | −0.5, +0.2 | 3.2, 3.5 | 193, 193 |
+| `field_hold` | `field` | 20000 | 100 | −0.6 | 11.0 | 95 |
+| `field_hold` | `field` | 200000 | 10 | +0.8 | 5.3 | 9 |
+
+The bias of `after_amend` and `back_to_back` comes from one [shared interval](shared-intervals.md) per device. It reached 6% with
+other fleets, and shrinks with the event's length.
+
 ## Reading store
 
 [`bench-readings`](../docs/readings.md#performance), before small uploads were committed once a second.
@@ -120,3 +147,4 @@ The runs at 5M on separate machines until then had older retry and restart code:
 | Figures | Measured at |
 |---|---|
 | [The node's protocol steps](../docs/device-protocol.md#cost) | 39f9172d |
+| [Dispatch in the closed loop](../docs/dispatch.md#measured-results); [`EventAccuracyStudy`](../docs/verification-methods.md#against-the-simulators-truth) | 7f9c458a |
