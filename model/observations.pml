@@ -9,7 +9,7 @@
  */
 #include "common.h"
 
-#define NODE_COUNT 3
+#define CELL_SIZE 3
 #define MAX_ATTEMPT_COUNT 2
 #define MAX_FAULT_COUNT 2
 #define CURTAILMENT 1
@@ -32,11 +32,11 @@
 #endif
 
 /* The highest index that a node has from the device itself, and from any source. */
-byte heard_index[NODE_COUNT];
-byte confirmed_index[NODE_COUNT] = CURTAILMENT;
-byte applied_index[NODE_COUNT] = CURTAILMENT;
+byte heard_index[CELL_SIZE];
+byte confirmed_index[CELL_SIZE] = CURTAILMENT;
+byte applied_index[CELL_SIZE] = CURTAILMENT;
 /* Each node itself, and the nodes whose streams to it are complete. */
-byte synchronized_nodes[NODE_COUNT] = 7;
+byte synchronized_nodes[CELL_SIZE] = 7;
 byte device_index = CURTAILMENT;
 byte fault_count;
 
@@ -60,7 +60,7 @@ inline record_row(receiver, sender) {
     fi
 }
 
-active [NODE_COUNT] proctype Node() {
+active [CELL_SIZE] proctype Node() {
     byte peer;
 end:
     do
@@ -75,8 +75,8 @@ end:
     }
     :: atomic { /* A stream fails, or a new one copies what its sender has observed. */
         if
-        :: peer = (_pid + 1) % NODE_COUNT
-        :: peer = (_pid + 2) % NODE_COUNT
+        :: peer = (_pid + 1) % CELL_SIZE
+        :: peer = (_pid + 2) % CELL_SIZE
         fi;
         if
         :: (synchronized_nodes[_pid] & BIT(peer)) && fault_count < MAX_FAULT_COUNT ->

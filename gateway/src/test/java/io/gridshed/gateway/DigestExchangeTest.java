@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DigestExchangeTest {
-    private static final int NODE_COUNT = 6;
+    private static final int CELL_SIZE = 6;
     private static final int DEVICE_COUNT = 600;
-    private static final int ALL_NODES = (1 << NODE_COUNT) - 1;
-    private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, NODE_COUNT)
+    private static final int ALL_NODES = (1 << CELL_SIZE) - 1;
+    private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, CELL_SIZE)
             .mapToObj(nodeIndex -> new NodeAddress("north-" + nodeIndex, 1, 2, 3))
             .toList());
 
@@ -28,7 +28,7 @@ class DigestExchangeTest {
     private final SimulatedClock clock = new SimulatedClock();
     private final DeviceRegistry registry =
             new MemoryControlLog(clock, DEVICE_COUNT).getCommittedState().getRegistry();
-    private final DigestExchange[] nodes = new DigestExchange[NODE_COUNT];
+    private final DigestExchange[] nodes = new DigestExchange[CELL_SIZE];
 
     /** The nodes whose inbound streams are full, and those that send nothing. */
     private int blockedMask;
@@ -37,9 +37,9 @@ class DigestExchangeTest {
     private int rowCount;
 
     DigestExchangeTest() {
-        rankedNodes = NODE_LIST.rankNodes(registry.getDeviceId(0), ALL_NODES, NODE_COUNT);
+        rankedNodes = NODE_LIST.rankNodes(registry.getDeviceId(0), ALL_NODES, CELL_SIZE);
         Arrays.setAll(nodes, this::createNode);
-        IntStream.range(0, NODE_COUNT).forEach(this::connectNode);
+        IntStream.range(0, CELL_SIZE).forEach(this::connectNode);
         runSeconds(2);
     }
 
@@ -179,7 +179,7 @@ class DigestExchangeTest {
     }
 
     private IntStream findInformedNodes(long appliedIndex) {
-        return IntStream.range(0, NODE_COUNT)
+        return IntStream.range(0, CELL_SIZE)
                 .filter(nodeIndex -> nodes[nodeIndex].getObservations().getConfirmedIndex(0) == appliedIndex);
     }
 }

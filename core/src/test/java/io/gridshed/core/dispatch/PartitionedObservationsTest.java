@@ -31,9 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares a cell whose nodes hold only their replicas with one node that holds every observation. */
 class PartitionedObservationsTest {
     private static final int DEVICE_COUNT = 20_000;
-    private static final int NODE_COUNT = 5;
+    private static final int CELL_SIZE = 5;
     private static final int ALL_NODES = 0b11111;
-    private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, NODE_COUNT)
+    private static final NodeList NODE_LIST = new NodeList(IntStream.range(0, CELL_SIZE)
             .mapToObj(nodeIndex -> new NodeAddress("north-" + nodeIndex, 1, 2, 3))
             .toList());
 
@@ -145,7 +145,7 @@ class PartitionedObservationsTest {
         var incomplete = new RegionObservations(
                 region.state,
                 region.observations,
-                query -> executor.executeQuery(query).subList(1, NODE_COUNT));
+                query -> executor.executeQuery(query).subList(1, CELL_SIZE));
 
         assertThatIllegalStateException()
                 .isThrownBy(() -> planRound(incomplete))

@@ -45,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs five nodes' digest streams and queries over real RPC, on one shared state without a log. */
 class CellQueryExecutorTest {
-    private static final int NODE_COUNT = 5;
+    private static final int CELL_SIZE = 5;
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final int DEVICE_COUNT = 1000;
     private static final long HEARD_MILLIS = 1_800_000_000_000L;
@@ -143,7 +143,7 @@ class CellQueryExecutorTest {
         await().atMost(TIMEOUT)
                 .until(() -> nodes.stream()
                                 .allMatch(
-                                        node -> Integer.bitCount(node.digests().findSynchronizedNodes(0)) == NODE_COUNT)
+                                        node -> Integer.bitCount(node.digests().findSynchronizedNodes(0)) == CELL_SIZE)
                         && nodes.stream()
                                         .mapToInt(node -> node.digests()
                                                 .getObservations()
@@ -169,11 +169,11 @@ class CellQueryExecutorTest {
         applyChange(RegistryChange.newBuilder().setCenterSequence(2).setEnrollDevices(enrollment));
         directory = ClusterDirectory.locateCluster(path);
         ClusterConfig config =
-                new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, NODE_COUNT, 0, 300).createConfigOnFreePorts();
+                new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, CELL_SIZE, 0, 300).createConfigOnFreePorts();
         SecretGenerator.generateSecrets(
                 directory.getSecrets(), config, Instant.ofEpochMilli(SystemTimeSource.INSTANCE.getEpochMillis()));
         directory.writeConfig(config);
-        for (int position = 0; position < NODE_COUNT; position++) {
+        for (int position = 0; position < CELL_SIZE; position++) {
             nodes.add(startNode(position));
         }
     }
@@ -206,7 +206,7 @@ class CellQueryExecutorTest {
         var faultyService = new PartitionServiceGrpc.PartitionServiceImplBase() {
             @Override
             public void queryPartition(QueryPartitionRequest request, StreamObserver<ObservationAnswer> observer) {
-                if (position == NODE_COUNT - 1) {
+                if (position == CELL_SIZE - 1) {
                     await().atMost(TIMEOUT).until(() -> nowNanos.get() >= delayedUntilNanos);
                 }
                 if (!unresponsiveNodes.contains(position)) {
