@@ -148,3 +148,59 @@ The runs at 5M on separate machines until then had older retry and restart code:
 |---|---|
 | [The node's protocol steps](../docs/device-protocol.md#cost) | 39f9172d |
 | [Dispatch in the closed loop](../docs/dispatch.md#measured-results); [`EventAccuracyStudy`](../docs/verification-methods.md#against-the-simulators-truth) | 7f9c458a |
+
+## 5M devices on one 32-core machine
+
+At be5a727, one run each unless stated.
+
+A 32-vCPU AMD EPYC virtual machine with 125 GB runs servers and simulator. A burst saturates it, and the simulator takes more of it
+than the gateways do. [The journal](burst-on-one-machine.md) has the roofline. Such machines differ in speed, and each varies over time.
+
+`./gridshed bench peak-after-idle`, with 1.4M devices selected, takes 48 minutes. The project's tests ran on the machine during 17 of its idle minutes.
+
+| Step | p95 (target 3 s) | p99 (target 4 s) | Server CPU per command (target 26 µs) | Server cores before it |
+|---|---|---|---|---|
+| First event after a start | **3.26 s** | 3.83 s | **33 µs** | 7.3 |
+| Its cancel | **3.86 s** | **4.65 s** | **28 µs** | 10.6 |
+| Event after 30 idle minutes | **3.76 s** | **4.31 s** | 26 µs | 11.0 |
+| Its cancel, 9 minutes later | **3.30 s** | 3.98 s | **28 µs** | 10.3 |
+
+| The same run | Target | Measured |
+|---|---|---|
+| The second event's result: time to publish; error | 20 s; 1.5% | 18.7 s; -0.06% |
+| Live heap per device and node | 300 bytes | 299 |
+| Import | 30 s | **30.7 s** |
+| Status, p99: device; event | 50 ms | **89 ms; 57 ms** |
+| Simulator: cores; lag over the whole run, p99 | | 7.6; 13 ms |
+
+### Storms
+
+Both have their dispatch and their cancel within one storm of 906,000 devices and 521M readings, and the region's leader loses power.
+Three runs each, with `--set telemetry.history_h=0`.
+
+| Measure | Target | Return over 30 s, throttled disk | `storm-burst`: half return in 2 s |
+|---|---|---|---|
+| Dispatch, worst region: p95 | 4 s | **7.7, 6.6, 6.1 s** | **17.5, 8.0, 7.7 s** |
+| The same, p99 | 6 s | **8.4, 7.3, 6.5 s** | **34.7, 22.3, 22.3 s** |
+| Cancel, worst region: p95 | 4 s | **5.7, 6.5, 5.2 s** | **8.2, 5.4, 5.3 s** |
+| The same, p99 | 6 s | **6.2, 7.0**, 5.6 s | **20.4, 7.5, 7.6 s** |
+| Returning devices hold their state, p95 | 3 s | **6.4, 6.1, 4.8 s** | **35.8, 8.3, 6.7 s** |
+| Every backlog is durable | 45 s | **56, 68, 53 s** | **Not within 70 s, twice; 60.6 s** |
+| Status, slowest of 13-14 requests: device; event | 50 ms | **107-135 ms; 340-386 ms** | **113-154 ms; 265-633 ms** |
+| Live heap per device and node | 300 bytes | 256-270 | 255-257 |
+| Simulator: cores; lag, p99 | | 7.6-8.3; 0.4-0.5 s | 8.0-9.3; 0.6-1.1 s |
+
+The first is `storm-flood.yaml` without its `inject_reading_faults` step, in a `blkio` control group that limits the synchronous writes of all
+processes together to 60 MiB/s and 3,000 a second. Event status is polled with `max_age_ms=2000`; device status, and a poll after a change, cross a
+round trip of up to 40 ms. [The journal](retry-collapse.md) has what limits the burst. The whole `reconnect-storm` and `storm-flood` last ran on
+[an earlier commit](burst-on-one-machine.md#all-figures-at-eec9cec-and-e422ba8), which missed their targets.
+
+### A cancel that races a round
+
+`./gridshed bench cancel-race` had no violation. Its three amends of 1.1M devices took **4.0-6.3 s** (p95), and its cancel of 1.4M **5.0 s**.
+
+### After a power loss
+
+`./gridshed scenario run scenarios/cell-restart.yaml --output DIR` restarts one cell with 1M devices, on an 8-core machine that also runs the simulator.
+At 8d372be it applied a waiting cancel 10.3 s after power returned (target 15 s), and 95% of its curtailed devices had it after 40 s (target 45 s).
+[Guarantees](../docs/guarantees.md#tests) has the times after a power loss on every node of 5M devices.
