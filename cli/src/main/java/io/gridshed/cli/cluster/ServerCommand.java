@@ -51,13 +51,13 @@ public final class ServerCommand implements Callable<Integer> {
         if (isSupervised) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ServerCommand::haltAtEndOfInput);
         }
+        // Otherwise a library that cannot be loaded would stop the node at its first use, possibly during an event.
+        Native.load();
         var directory = new ClusterDirectory(configFile);
         ClusterConfig config = directory.readConfig();
         NodeConfig nodeConfig = config.getNode(nodeId);
         // The device port is bound first, so that the requests that arrive during the start can be answered.
         StartupListener listener = nodeConfig.isCenter() ? null : StartupListener.startListening(config, nodeConfig);
-        // Otherwise a library that cannot be loaded would stop the node at its first use, possibly during an event.
-        Native.load();
         NodeContext context = NodeContext.openContext(directory, nodeId);
         AutoCloseable node = listener == null ? CenterNode.startNode(context) : RegionNode.startNode(context, listener);
         ProcessMetrics.registerMetrics(context.metrics());

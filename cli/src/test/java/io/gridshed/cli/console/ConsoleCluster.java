@@ -95,6 +95,7 @@ final class ConsoleCluster implements Closeable {
                 Enrollment.exportCredentials(population, Shard.WHOLE_FLEET, center, directory.resolvePath("fleet"));
         List<String> lines = Files.readAllLines(credentials);
         Map<String, String> keys = lines.stream()
+                .distinct()
                 .map(Splitter.on(',')::splitToList)
                 .collect(Collectors.toMap(fields -> fields.get(0), fields -> fields.get(1)));
         String text = String.join("\n", lines);
