@@ -84,9 +84,26 @@ on revisions alone, so no measurement lifts the limit. The price is a limit that
 | A further reserve of 1.5 delays of drift (50,000 devices, 95%) | 77% instead of 61%, but the shed then stayed at 120-160%. Rejected |
 | The excess weighted by 0.4, 1 and 2.5 (100,000 devices, 95% at minute 10) | 37%, 57%, 64%. We chose 1: with 2.5, additions are allowed at about 5 times the target after a decrease by 90%, which had failed before |
 
-Early decreases remain open: at minute 10, those by 80% and 85% dip to 89% and 86% (before: 82% and 75%).
-Released thermostats restart over 20 minutes, longer than releases are tracked, and the shed
-crosses the target while it falls by 30% to 60% of it per minute. A fix probably needs a forecast of those restarts.
+### Early decreases
+
+At minute 10, decreases by 80%, 85%, 90% and 95% still dipped to 89%, 86%, 80% and 61%. We expected to need a model of thermostat restarts.
+A trace showed something simpler. Releases are tracked for 15 minutes, and their forecast fades out before that, while the shed still falls by 30% of
+the target a minute. The fading counts as a positive surprise, so the drift was near 0 when it was needed, and took 5 minutes to learn.
+
+`ShedTrend` extrapolates the measured fall, net of additions, with no model of releases. After a large decrease, the lower of the two forecasts decides.
+
+| Change, each on top of the last | Result |
+|---|---|
+| The trend over one response delay | 80% and 95% at 1M: lowest 99% and 97%. Over 1.5 delays, the latter stayed above 115%; rejected |
+| A reserve of 2.5 standard errors, less the permitted undershoot | `physical`, 200,000 devices, 95%: 67% became 98-102%. Three new seeds gave 87-103% |
+| 3.5 standard errors | A fleet of 20,000 shed up to 160% of its new target, and failed a test's upper limit. **The reserve is now capped at 10%**, where the alarm begins |
+| The trend over at least the reports' age plus a round | `physical`, 400,000 devices, 90%, two seeds: 88-90% became 96-97% |
+| The release reserve at 0.25 instead of 0.4 | The same lowest shed within 1 point, and faster settling |
+| "Large" from 50% instead of 60% | A decrease by 60% at 1M: 92% became 99%, on another seed |
+| The limit's allowance keeps a quarter of its weight | Its expiry had forced releases in the fourth hour: -833% after a decrease by 95% at 100,000 devices. At 1M, six appliance hours now stay above 91% |
+
+What remains is sampling error, which stays the same in watts however low the target goes. With the cap, a standard error of 7% gave a dip to 89% in one of
+four runs, and one of 18% gave 78%. Without the cap, such a fleet sheds up to twice its target for an hour. We kept the cap.
 
 ## Dead meters
 
