@@ -26,8 +26,24 @@ class InjectedBugTest {
         assertThat(LOADER.findViolations(seed)).isEmpty();
     }
 
+    /** Returns the seed that last found {@code bug}. An outdated one only lengthens the search; copy the printed one. */
+    private static int getFirstSeed(InjectedBug bug) {
+        return switch (bug) {
+            case EXPIRY_BY_WALL_CLOCK, RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
+            case NO_DEDUPLICATION_OF_READINGS -> 2;
+            case EVENT_ACCEPTED_WITHOUT_QUOTE, ROUNDS_IGNORE_EXEMPTIONS -> 3;
+            case NO_REVISION_CHECK_ON_ROUNDS, ROUNDS_IGNORE_SCOPE -> 4;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 8;
+            case ROUNDS_DEPEND_ON_CENTER -> 20;
+            case NO_READ_BARRIER -> 28;
+            case NO_RESTART_RULE -> 62;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 138;
+        };
+    }
+
     private static long findFailingSeed(InjectedBug bug) throws ReflectiveOperationException {
-        for (long seed = 1; seed <= MAX_SEED; seed++) {
+        for (int offset = 0; offset < MAX_SEED; offset++) {
+            long seed = (getFirstSeed(bug) - 1L + offset) % MAX_SEED + 1;
             if (LOADER.findViolations(seed).stream()
                     .anyMatch(line -> line.toString().startsWith(bug.expectedPromise + ":"))) {
                 return seed;
