@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "No node of the center answers."
           runbook: the-center-is-down
+      - alert: GridshedLateBarriers
+        expr: rate(gridshed_gateway_barriers_late_total[2m]) > 0.5 * rate(gridshed_gateway_barriers_completed_total[2m])
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most read barriers of {{ $labels.instance }} miss the send window, which holds back its curtailments."
+          runbook: a-node-is-overloaded
       - alert: GridshedFrequentElections
         expr: max by (site, log) (changes(gridshed_log_term[15m])) > 5
         labels: {severity: warning}
