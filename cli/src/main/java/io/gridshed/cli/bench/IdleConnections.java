@@ -14,8 +14,11 @@ import java.util.Deque;
 final class IdleConnections implements Closeable {
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
-    private final InetSocketAddress address;
+    private static final int CONNECTIONS_PER_SWEEP = 250;
+
+private final InetSocketAddress address;
     private final Deque<SocketChannel> connections = new ArrayDeque<>();
+private long openedCount;
 
     IdleConnections(NodeConfig node, NodePort port) {
         address = new InetSocketAddress(node.publicHost(), node.getPort(port));
@@ -27,10 +30,10 @@ final class IdleConnections implements Closeable {
         connection.socket().connect(address, CONNECT_TIMEOUT_MILLIS);
         connection.configureBlocking(false);
         synchronized (this) {
-            while (!connections.isEmpty() && isClosedByNode(connections.getFirst())) {
-                connections.removeFirst().close();
-            }
-            connections.addLast(connection);
+            if (++openedCount % CONNECTIONS_PER_SWEEP == 0) {
+removeClosedConnections();
+}
+connections.addLast(connection);
         }
     }
 
@@ -41,7 +44,17 @@ final class IdleConnections implements Closeable {
         }
     }
 
-    /** The only data that a node sends before a handshake is the alert that closes the connection. */
+    /** Visits all of them, because an old connection stays open if the node never accepted it. */
+private void removeClosedConnections() throws IOException {
+for (SocketChannel connection : connections) {
+if (isClosedByNode(connection)) {
+connection.close();
+}
+}
+connections.removeIf(connection -> !connection.isOpen());
+}
+
+/** The only data that a node sends before a handshake is the alert that closes the connection. */
     private static boolean isClosedByNode(SocketChannel connection) {
         try {
             return connection.read(ByteBuffer.allocate(1)) != 0;
