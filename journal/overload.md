@@ -100,8 +100,17 @@ of the leader waited 313 s for Ratis's append lock. Each opt-out was an entry, a
 and took a tenth of each center node's samples. A node now commits its opt-outs in one entry at a time, at most 50 a second, so they wait outside the log.
 The same profiles showed two scans, of labels in previews and of every stratum on each page of a result. All three changed in cc695f1f.
 
+**The next run gave only one loaded trial.** At f34faaa1, the emergency took 0.34 s against a quiet median of 0.26, its cancel 0.18 against 0.09, the medical release 0.96 s
+and the token 0.85 s. The exemption's response took 12.8 s, probably because it is confirmed together with opt-outs of offline devices.
+The gain is not the batching's alone: the center still had 4 cores per node, but north and south had 8, no node trained an AOT cache, and other commits had landed.
+
+In the second trial the generator ran out of file descriptors, so the run has no load outcomes, memory figures or results. We found two possible causes by reading,
+and changed both: it closed idle connections only from the oldest on, so one that stayed open kept all later ones, and its connection pools had no limit.
+That change has not run at 5M.
+
 ## What remains
 
+- One trial does not show that the latency targets hold, and the 500 results have never taken less than 120 s under load.
 - A request is classified only after its TLS record and headers have been processed. A separate port and threads for dispatch have not been tried.
 - Memory is not strictly bounded. An opt-out takes 50 bytes at the center for good, and 470 bytes in its region while it is in force. Each snapshot rewrites them all.
 - A revocation or a medical exemption follows the opt-outs and import batches that are ahead of it in the outbox.

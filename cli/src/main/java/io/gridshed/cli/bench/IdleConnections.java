@@ -16,9 +16,9 @@ final class IdleConnections implements Closeable {
 
     private static final int CONNECTIONS_PER_SWEEP = 250;
 
-private final InetSocketAddress address;
+    private final InetSocketAddress address;
     private final Deque<SocketChannel> connections = new ArrayDeque<>();
-private long openedCount;
+    private long openedCount;
 
     IdleConnections(NodeConfig node, NodePort port) {
         address = new InetSocketAddress(node.publicHost(), node.getPort(port));
@@ -31,9 +31,9 @@ private long openedCount;
         connection.configureBlocking(false);
         synchronized (this) {
             if (++openedCount % CONNECTIONS_PER_SWEEP == 0) {
-removeClosedConnections();
-}
-connections.addLast(connection);
+                removeClosedConnections();
+            }
+            connections.addLast(connection);
         }
     }
 
@@ -45,16 +45,16 @@ connections.addLast(connection);
     }
 
     /** Visits all of them, because an old connection stays open if the node never accepted it. */
-private void removeClosedConnections() throws IOException {
-for (SocketChannel connection : connections) {
-if (isClosedByNode(connection)) {
-connection.close();
-}
-}
-connections.removeIf(connection -> !connection.isOpen());
-}
+    private void removeClosedConnections() throws IOException {
+        for (SocketChannel connection : connections) {
+            if (isClosedByNode(connection)) {
+                connection.close();
+            }
+        }
+        connections.removeIf(connection -> !connection.isOpen());
+    }
 
-/** The only data that a node sends before a handshake is the alert that closes the connection. */
+    /** The only data that a node sends before a handshake is the alert that closes the connection. */
     private static boolean isClosedByNode(SocketChannel connection) {
         try {
             return connection.read(ByteBuffer.allocate(1)) != 0;

@@ -92,8 +92,8 @@ final class OverloadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         load.checkOptions();
-// Otherwise the client of each center node keeps thousands of descriptors after a burst.
-System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "1000");
+        // Otherwise the client of each center node keeps thousands of descriptors after a burst.
+        System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "1000");
         Checks.checkRange("--shard-count", shardCount, 1, 1000);
         Consumer<String> progress = command.commandLine().getErr()::println;
         ScenarioFiles.Resolved resolved = FLEET.readScenario(scenarioDirectory, deviceCount, valuesByKey);
