@@ -1,5 +1,6 @@
 package io.gridshed.cli.deployment;
 
+import io.gridshed.simulator.fault.ClockOffsetAgent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

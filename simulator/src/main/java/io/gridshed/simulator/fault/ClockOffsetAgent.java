@@ -1,4 +1,4 @@
-package io.gridshed.cli.deployment;
+package io.gridshed.simulator.fault;
 
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
@@ -30,7 +30,7 @@ public final class ClockOffsetAgent {
         wallClock.set(null, shiftedClock);
     }
 
-    static MemorySegment mapOffsetFile(Path file, Arena arena) throws IOException {
+    public static MemorySegment mapOffsetFile(Path file, Arena arena) throws IOException {
         try (var channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             return channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES, arena);
