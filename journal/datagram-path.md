@@ -127,3 +127,6 @@ ns per timer, in the last three of five passes of a microbenchmark with 250,000 
 - Several runs on the busy machine were void: the simulator lagged by seconds, and retransmissions dominated the profile.
 - One of those, over MQTT, reported 372 violations of P4 while its simulator lagged by up to 1.6 s. We suspect that `lag_us` omits the delay of the fleet's MQTT threads, but had deleted the
   device log. The eight later MQTT runs had none.
+  The violations remain unexplained, and no reproduction was tried. From reading the code: `DeviceConnection.publishMessage` tests the deadline on the I/O thread directly before `writeAndFlush`,
+  so only a stall between the two or a full socket buffer delays a write. `EventLoop.getLagMicros` does omit the time for which a publication waits for a `fleet-mqtt` thread.
+  The five printed rows are 1.16 s after the acknowledgement, against a tolerance of 1 s plus `lag_us`, so 0.17 s of omitted delay would account for them.
