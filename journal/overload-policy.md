@@ -69,6 +69,24 @@ On five machines per cell, at full size and one run each, an early version (2054
 **The last backlog is a tail of losses, which no credit shortens.** Two devices in five have the failed node as one of their two, and alternate between them, so a lost datagram costs
 two timeouts. Among the 6,000 such devices of the last second, one loses four. That is arithmetic; we did not trace the device.
 
+## 5M devices on one machine
+
+`./gridshed bench storm-burst --set duration_s=200 --set telemetry.history_h=0`, in turn on an otherwise idle 32-core AMD EPYC virtual machine, with 1.4M devices selected.
+Seconds in the worst region, one value per run. No run had a violation, and every backlog became durable. The new commit includes all other work since the release, the simulator's too.
+
+| | 36f9b54 | ac03d4b9 | Ratio of medians |
+|---|---|---|---|
+| Dispatch, p95 | 7.67, 7.46, 8.42 | 4.14, 3.75, 3.24 | 0.49 |
+| Dispatch, p99 | 24.6, 23.5, 25.2 | 4.38, 3.96, 3.45 | 0.16 |
+| Cancel, p95 | 4.43, 4.39, 5.80 | 2.93, 2.22, 2.31 | **0.52** |
+| Cancel, p99 | 9.91, 8.70, 10.5 | 3.48, 2.61, 2.57 | 0.26 |
+| Returning devices, p95 | 8.87, 8.18, 9.32 | 2.43, 2.00, 2.06 | 0.23 |
+| Backlog durable | 81.7, 86.0, 72.8 | **46.4, 48.6, 46.3** | 0.57 |
+| The dispatch's first command | 0.83, 0.77, 0.78 | 0.95, 0.98, 0.95 | 1.21 |
+
+The cancel's p95 misses the goal of one half, and the backlog that of 40 s. The slowest device needed 17-21 s for its first answered sync, which fits the tail above. We did not examine why the first command is later.
+The host delayed the vCPUs in the first two runs of 36f9b54 and the first of ac03d4b9.
+
 ## Each part alone
 
 | Part | Measure | Without | With |
