@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 3);
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 4);
     public static final String CENTER_SITE = "center";
 
     static final String RESTORE_ACTION = "restore_backup";

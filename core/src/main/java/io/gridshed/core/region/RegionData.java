@@ -21,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
-    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 3);
+    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 4);
 
     final DeviceTable devices = new DeviceTable();
     final DeviceRegistry registry = new DeviceTableView(() -> devices);

@@ -42,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class RegionStateMachine implements RegionState {
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 3);
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 4);
 
     private volatile RegionData data = new RegionData();
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
@@ -317,7 +317,8 @@ public final class RegionStateMachine implements RegionState {
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
-        var context = new EntryContext(getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()));
+        var context = new EntryContext(
+                getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()), entry.getFormatVersion());
 
         ControlEntry assembledEntry = null;
         try {
