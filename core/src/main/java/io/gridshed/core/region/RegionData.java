@@ -29,6 +29,7 @@ final class RegionData {
     final EventStore events = new EventStore(devices, shadows);
     final ProgramStore programs = new ProgramStore(devices);
     final RestrictionStore restrictions = new RestrictionStore(events);
+    final AdoptedChargeStore adoptedCharges = new AdoptedChargeStore();
     final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();
     final FragmentAssembler fragments = new FragmentAssembler();
@@ -60,6 +61,7 @@ final class RegionData {
                 programs.captureParts(),
                 restrictions.captureParts(),
                 events.captureParts(),
+                adoptedCharges.captureParts(),
                 candidates.captureParts(),
                 auditLog.captureParts(),
                 fragments.captureParts(),
@@ -104,6 +106,7 @@ final class RegionData {
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
             case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
+            case ADOPTED_CHARGES -> adoptedCharges.restoreCharges(part.getAdoptedCharges());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
         }
