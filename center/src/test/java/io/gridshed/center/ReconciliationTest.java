@@ -69,6 +69,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -178,6 +180,24 @@ class ReconciliationTest {
                 context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
 
         assertThat(createEmergency(center, Scope.ALL).refusedRegions()).containsExactly("south");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesAnEventThatNamesAFeederOrSubstationOfACutOffRegion(boolean isFeeder) throws IOException {
+        var _ = importFile(
+                services,
+                "device_id,region,device_type,rated_kw,feeder,substation\nd1,north,battery,6,N,N\nd2,south,battery,6,S,S\n"
+                        .getBytes(UTF_8));
+        south.isReachable = false;
+        CenterServices center = CenterServices.createServices(
+                context, createSettings(LONG_TIMEOUT), leaderReplica, new RegionLinks(context, Duration.ofSeconds(2)));
+        List<String> labels = List.of("N", "S");
+
+        var scope = new Scope(null, isFeeder ? null : labels, isFeeder ? labels : null, null);
+
+        assertThatThrownBy(() -> createEmergency(center, scope)).hasMessageContaining("regions=[south] are cut off");
+        assertThat(north.events).isEmpty();
     }
 
     @Test

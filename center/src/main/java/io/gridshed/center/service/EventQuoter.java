@@ -91,7 +91,8 @@ public final class EventQuoter {
                 .getCreateEventBuilder()
                 .setEvent(addQuotes(draft, quotes))
                 .putAllCapacityWatts(Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts))
-                .addAllUnreachableRegions(quotes.unreachableRegions());
+                .addAllUnreachableRegions(quotes.unreachableRegions())
+                .setRequiresEveryRegion(hasLabels(draft.getScope()));
         if (!Boolean.TRUE.equals(request.confirm())) {
             creation.setGuardLimits(getGuardLimits());
         }
@@ -225,13 +226,17 @@ public final class EventQuoter {
                 .build();
     }
 
+    private static boolean hasLabels(EventScope scope) {
+        return scope.getSubstationsCount() + scope.getFeedersCount() > 0;
+    }
+
     /** Leaves out the regions without the named feeders and substations, so that their state cannot delay the event. */
     private ScopeResolution resolveScope(EventRecord draft) {
         draft.getNamedRegionsList().forEach(links::getLink);
         Set<String> regions =
                 new TreeSet<>(draft.getNamedRegionsCount() > 0 ? draft.getNamedRegionsList() : config.getRegionNames());
         EventScope scope = draft.getScope();
-        if (scope.getSubstationsCount() + scope.getFeedersCount() == 0) {
+        if (!hasLabels(scope)) {
             return new ScopeResolution(regions, Optional.empty());
         }
         DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);

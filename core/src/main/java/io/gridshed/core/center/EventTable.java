@@ -167,7 +167,8 @@ public final class EventTable {
             return Decisions.refuseAsConflict(timeError.get());
         }
         List<String> unreachable = request.getUnreachableRegionsList();
-        if (capacities.isEmpty() || (draft.getNamedRegionsCount() > 0 && !unreachable.isEmpty())) {
+        boolean requiresEveryRegion = draft.getNamedRegionsCount() > 0 || request.getRequiresEveryRegion();
+        if (capacities.isEmpty() || (requiresEveryRegion && !unreachable.isEmpty())) {
             return Decisions.refuseAsConflict("Cannot create the event: regions=" + unreachable
                             + " are cut off or have no quorum. Send a new request once they are reachable.")
                     .toBuilder()
