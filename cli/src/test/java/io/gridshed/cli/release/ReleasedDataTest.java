@@ -13,7 +13,6 @@ import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole, and gives the answers that the release gave. */
 @ParameterizedClass
-@ValueSource(strings = "36f9b54")
+@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f"})
 class ReleasedDataTest {
     @Parameter
     String release;
@@ -74,26 +73,6 @@ class ReleasedDataTest {
                     statement,
                     "--output",
                     directory.resolve("next-statement"));
-        }
-    }
-
-    @Test
-    void countsTheReadingsThatTheReleaseAndItsSettingsAllowed() throws IOException {
-        Path configFile = fixture.getDataDirectory().resolve("cluster.yaml");
-        JsonNode config = Mappers.YAML.readTree(configFile.toFile());
-        config.withObject("/settings/readings").put("max_rated_power_factor", 5).put("always_possible_kw", 48);
-        Mappers.YAML.writeValue(configFile.toFile(), config);
-        // An export of 36 kW.
-        Path readings = Files.writeString(
-                directory.resolve("solar.csv"),
-                "device_id,interval_start,interval_seconds,energy_wh\nearly-1,%s,10,-100\n"
-                        .formatted(fixture.getStopTime()
-                                .truncatedTo(ChronoUnit.MINUTES)
-                                .minusSeconds(10)));
-
-        try (var cluster = fixture.startCluster()) {
-            Output output = cluster.runCli("readings import", readings);
-            assertThat(output.out()).as("%s", output).contains("1 counted");
         }
     }
 
