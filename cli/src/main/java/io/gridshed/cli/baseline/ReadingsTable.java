@@ -29,7 +29,7 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
             throws IOException {
         try (CsvReader reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
             var columns = new ReadingColumns(reader, timeZone, dateFormat);
-            if (!reader.nextRow()) {
+            if (!advanceRow(reader, columns)) {
                 throw new InvalidInputException(file + ": the file has no readings");
             }
             long firstLineNumber = reader.getLineNumber();
@@ -60,9 +60,18 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
                 if (!columns.isMissing()) {
                     device.acceptReading((int) offset, columns.getWattHours(), ReadingFlags.PRESENT);
                 }
-            } while (reader.nextRow());
+            } while (advanceRow(reader, columns));
             return table;
         }
+    }
+
+    private static boolean advanceRow(CsvReader reader, ReadingColumns columns) throws IOException {
+        while (reader.nextRow()) {
+            if (!columns.isPlaceholder()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the first interval boundary at or after {@code instant}. */

@@ -27,7 +27,7 @@ final class CsvBlockSplitter {
         this.sourceName = sourceName;
         this.blockChars = blockChars;
         separator = header.separator();
-        lineCount = header.lineNumber();
+        lineCount = header.lastLineNumber();
     }
 
     Optional<Block> readBlock() throws IOException {

@@ -1,51 +1,64 @@
 package io.gridshed.client.csv;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
- * The header row of a CSV file: the first line that holds every required column under some separator.
+ * The header row of a CSV file: the first record that holds every required column under some separator.
  *
+ * @param lineNumber the line on which it starts
+ * @param lastLineNumber the line on which it ends, since a quoted name may hold line breaks
  * @param columnKeys the column names as {@link #toKey} normalizes them
  */
-record CsvHeader(char separator, long lineNumber, List<String> columnNames, List<String> columnKeys) {
+record CsvHeader(
+        char separator, long lineNumber, long lastLineNumber, List<String> columnNames, List<String> columnKeys) {
     private static final int MAX_TITLE_LINE_COUNT = 100;
+    private static final int MAX_HEADER_CHARS = BoundedLineStream.MAX_LINE_BYTES;
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
     private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-    private static final CharMatcher DECORATION = CharMatcher.whitespace().or(CharMatcher.anyOf("\"\uFEFF"));
+    private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\r\n]");
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
+
+    /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
+    private static final Comparator<CsvHeader> BEST_FIT_FIRST = Comparator.comparingInt(
+                    (CsvHeader header) -> CharMatcher.is('"').countIn(String.join("", header.columnNames())))
+            .thenComparingInt(header -> -header.columnNames().size());
 
     /** Consumes {@code lines} up to and including the header. */
     static CsvHeader findHeader(BufferedReader lines, String sourceName, List<String> requiredColumns)
             throws IOException {
         List<String> fewestMissing = requiredColumns;
         long closestLineNumber = 0;
-        String line;
-        for (long lineNumber = 1;
-                lineNumber <= MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null;
-                lineNumber++) {
-            for (char separator : SEPARATORS) {
-                List<String> names =
-                        Splitter.on(separator).trimResults(DECORATION).splitToList(line);
-                List<String> keys = names.stream().map(CsvHeader::toKey).toList();
-                List<String> missing = requiredColumns.stream()
-                        .filter(column -> Splitter.on(" or ")
-                                .splitToStream(column)
-                                .map(CsvHeader::toKey)
-                                .noneMatch(keys::contains))
-                        .toList();
+        for (long lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
+            for (CsvHeader header : peekCandidates(lines, lineNumber)) {
+                List<String> missing = header.findMissingColumns(requiredColumns);
                 if (missing.isEmpty()) {
-                    return new CsvHeader(separator, lineNumber, names, keys);
+                    for (long skipped = lineNumber; skipped <= header.lastLineNumber(); skipped++) {
+                        lines.readLine();
+                    }
+                    return header;
                 }
                 if (missing.size() < fewestMissing.size()) {
                     fewestMissing = missing;
                     closestLineNumber = lineNumber;
                 }
+            }
+            if (lines.readLine() == null) {
+                break;
             }
         }
         if (closestLineNumber > 0) {
@@ -54,6 +67,55 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
         }
         throw new InvalidInputException("%s: no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
                 .formatted(sourceName, String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT));
+    }
+
+    /** Parses the next record under each separator, and consumes only a byte-order mark. */
+    private static List<CsvHeader> peekCandidates(BufferedReader lines, long lineNumber) throws IOException {
+        lines.mark(1);
+        if (lines.read() != BYTE_ORDER_MARK) {
+            lines.reset();
+        }
+        List<CsvHeader> candidates = new ArrayList<>();
+        for (char separator : SEPARATORS) {
+            lines.mark(MAX_HEADER_CHARS + 1);
+            parseRecord(lines, separator, lineNumber).ifPresent(candidates::add);
+            lines.reset();
+        }
+        candidates.sort(BEST_FIT_FIRST);
+        return candidates;
+    }
+
+    /** Returns nothing for a malformed record, such as a title with an unclosed quote. */
+    private static Optional<CsvHeader> parseRecord(Reader input, char separator, long lineNumber) throws IOException {
+        var prefix = new PrefixReader(input);
+        List<String> names = new ArrayList<>();
+        long lastLineNumber = lineNumber;
+        try (CsvParser parser = CsvReader.createParser(prefix, separator)) {
+            parser.nextToken();
+            while (parser.nextToken() == JsonToken.VALUE_STRING) {
+                lastLineNumber += LINE_BREAK.matcher(parser.getText()).results().count();
+                names.add(CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' '));
+            }
+        } catch (JsonProcessingException _) {
+            return Optional.empty();
+        }
+        return prefix.isTruncated
+                ? Optional.empty()
+                : Optional.of(new CsvHeader(
+                        separator,
+                        lineNumber,
+                        lastLineNumber,
+                        names,
+                        names.stream().map(CsvHeader::toKey).toList()));
+    }
+
+    private List<String> findMissingColumns(List<String> requiredColumns) {
+        return requiredColumns.stream()
+                .filter(column -> Splitter.on(" or ")
+                        .splitToStream(column)
+                        .map(CsvHeader::toKey)
+                        .noneMatch(columnKeys::contains))
+                .toList();
     }
 
     /** Returns whether the keys differ by one added, missing or replaced character, or by two transposed ones. */
@@ -70,5 +132,27 @@ record CsvHeader(char separator, long lineNumber, List<String> columnNames, List
     /** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
     static String toKey(String name) {
         return SIGNIFICANT.retainFrom(name).toLowerCase(Locale.ROOT);
+    }
+
+    /** Ends after {@link #MAX_HEADER_CHARS}, so that the mark of its source stays valid, and leaves the source open. */
+    private static final class PrefixReader extends Reader {
+        private final Reader source;
+        private int remainingChars = MAX_HEADER_CHARS;
+        private boolean isTruncated;
+
+        PrefixReader(Reader source) {
+            this.source = source;
+        }
+
+        @Override
+        public int read(char[] buffer, int offset, int length) throws IOException {
+            isTruncated = remainingChars == 0;
+            int charCount = isTruncated ? -1 : source.read(buffer, offset, Math.min(length, remainingChars));
+            remainingChars -= Math.max(charCount, 0);
+            return charCount;
+        }
+
+        @Override
+        public void close() {}
     }
 }

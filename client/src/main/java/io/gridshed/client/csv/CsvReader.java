@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,8 +84,14 @@ public final class CsvReader implements Closeable {
         this.precedingLineCount = precedingLineCount;
         this.decimalMarks = decimalMarks;
         lineNumber = precedingLineCount;
-        parser = FACTORY.createParser(lines);
-        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(header.separator()));
+        parser = createParser(lines, header.separator());
+    }
+
+    /** The header and the rows must agree on quotes, so both are read by this parser. */
+    static CsvParser createParser(Reader input, char separator) throws IOException {
+        CsvParser parser = FACTORY.createParser(input);
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+        return parser;
     }
 
     /** Opens {@code file} and reads its header. A required column may list alternatives, as in "a or b". */
@@ -106,7 +113,7 @@ public final class CsvReader implements Closeable {
                     lines,
                     sourceName,
                     header,
-                    header.lineNumber(),
+                    header.lastLineNumber(),
                     new char[header.columnKeys().size()]);
         } catch (IOException | RuntimeException e) {
             lines.close();
@@ -128,16 +135,17 @@ public final class CsvReader implements Closeable {
 
     /** Returns the names in the header for which {@link #getColumn} was not called. */
     public List<String> getIgnoredColumns() {
-        return header.columnNames().stream()
-                .filter(name -> !name.isEmpty() && !requestedKeys.contains(CsvHeader.toKey(name)))
-                .toList();
+        return findIgnoredColumns(_ -> true).stream().map(column -> column.name).toList();
     }
 
     /** Returns the ignored columns whose name, in lowercase letters and digits alone, satisfies {@code filter}. */
     public List<Column> findIgnoredColumns(Predicate<String> filter) {
-        return getIgnoredColumns().stream()
-                .filter(name -> filter.test(CsvHeader.toKey(name)))
-                .map(name -> new Column(name, header.columnNames().indexOf(name)))
+        List<String> keys = header.columnKeys();
+        return IntStream.range(0, keys.size())
+                .filter(index -> !header.columnNames().get(index).isEmpty()
+                        && !requestedKeys.contains(keys.get(index))
+                        && filter.test(keys.get(index)))
+                .mapToObj(index -> new Column(header.columnNames().get(index), index))
                 .toList();
     }
 
@@ -392,7 +400,7 @@ public final class CsvReader implements Closeable {
 
         /**
          * Returns the instants that a date and time can mean: two for a local time in the hour that an autumn clock
-         * change repeats, and otherwise one. Both arguments must be the same in every call.
+         * change repeats, none in the hour that a spring change skips, and otherwise one. Both arguments must be the same in every call.
          *
          * @param zone see {@link #getInstant}
          * @param dateFormat null refuses a date whose order of day and month is ambiguous

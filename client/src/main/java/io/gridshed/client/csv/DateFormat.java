@@ -14,14 +14,14 @@ public enum DateFormat {
     MONTH_FIRST("MM/DD/YYYY", "$3-$1-$2"),
     DAY_FIRST("DD/MM/YYYY", "$3-$2-$1");
 
-    private static final Pattern DATE = Pattern.compile("^(\\d{1,2})[/.-](\\d{1,2})[/.-](?:20)?(\\d{2})(?!\\d)");
+    private static final Pattern DATE = Pattern.compile("^(\\d{1,2})[/.-](\\d{1,2})[/.-](\\d{4}|\\d{2})(?!\\d)");
 
     private final String pattern;
     private final String isoReplacement;
 
     DateFormat(String pattern, String isoOrder) {
         this.pattern = pattern;
-        isoReplacement = "20" + isoOrder;
+        isoReplacement = isoOrder;
     }
 
     /** Parses {@code MM/DD/YYYY} or {@code DD/MM/YYYY}, in any letter case. */
@@ -51,9 +51,9 @@ public enum DateFormat {
         return formats.size() == 1 ? formats.stream().findFirst() : Optional.empty();
     }
 
-    /** Rewrites a leading date of this century with the year first. Returns any other text unchanged. */
+    /** Rewrites a leading date with the year first. A year of two digits is in this century. Other text is unchanged. */
     String toIsoOrder(String text) {
-        return DATE.matcher(text).replaceFirst(isoReplacement);
+        return DATE.matcher(text).replaceFirst(date -> (date.group(3).length() == 2 ? "20" : "") + isoReplacement);
     }
 
     @Override

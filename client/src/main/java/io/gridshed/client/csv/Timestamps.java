@@ -33,7 +33,7 @@ public final class Timestamps {
      * @throws IllegalArgumentException with the cause as a predicate, such as "has no UTC offset"
      */
     public static Instant parseTimestamp(String text, @Nullable ZoneId zone) {
-        List<Instant> instants = parseOccurrences(text, zone);
+        List<Instant> instants = checkExists(parseOccurrences(text, zone), zone);
         if (instants.size() > 1) {
             throw new IllegalArgumentException(describeClockChange("occurs twice", zone));
         }
@@ -46,9 +46,9 @@ public final class Timestamps {
      */
     public static Instant parseEnd(String text, ZoneId zone, @Nullable DateFormat dateFormat) {
         if (text.contains(":")) {
-            return parseOccurrences(text, zone, dateFormat).getLast();
+            return checkExists(parseOccurrences(text, zone, dateFormat), zone).getLast();
         }
-        LocalDate date = parseOccurrences(text + " 12:00", zone, dateFormat)
+        LocalDate date = checkExists(parseOccurrences(text + " 12:00", zone, dateFormat), zone)
                 .getFirst()
                 .atZone(zone)
                 .toLocalDate();
@@ -65,23 +65,31 @@ public final class Timestamps {
         return parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
     }
 
-    /** As {@link #parseTimestamp}, but returns both instants of a local time that occurs twice, the earlier first. */
+    /** Returns both instants of a local time that occurs twice, the earlier first, and none for one that does not exist. */
     static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone) {
         TemporalAccessor parsed = parseFields(text);
         LocalDateTime local = LocalDateTime.from(parsed);
-        ZoneOffset offset = text.endsWith("UTC") ? ZoneOffset.UTC : parsed.query(TemporalQueries.offset());
+        ZoneOffset offset = parsed.query(TemporalQueries.offset());
         if (offset != null) {
             return List.of(local.toInstant(offset));
+        }
+        if (text.toUpperCase(Locale.ROOT).endsWith("UTC")) {
+            return List.of(local.toInstant(ZoneOffset.UTC));
         }
         if (zone == null) {
             throw new IllegalArgumentException(
                     "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone, as in --time-zone America/Chicago");
         }
-        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-        if (offsets.isEmpty()) {
+        return zone.getRules().getValidOffsets(local).stream()
+                .map(local::toInstant)
+                .toList();
+    }
+
+    private static List<Instant> checkExists(List<Instant> occurrences, @Nullable ZoneId zone) {
+        if (occurrences.isEmpty()) {
             throw new IllegalArgumentException(describeClockChange("does not exist", zone));
         }
-        return offsets.stream().map(local::toInstant).toList();
+        return occurrences;
     }
 
     /** Returns whether {@code text} starts with a date that needs a {@link DateFormat}. */
@@ -89,7 +97,8 @@ public final class Timestamps {
         return DAY_OR_MONTH_FIRST.matcher(text).matches();
     }
 
-    private static String describeClockChange(String predicate, @Nullable ZoneId zone) {
+    /** Returns the cause of an error in a local time that {@code predicate}, such as "occurs twice". */
+    public static String describeClockChange(String predicate, @Nullable ZoneId zone) {
         return "%s in time zone %s because of a daylight-saving change; add a UTC offset".formatted(predicate, zone);
     }
 

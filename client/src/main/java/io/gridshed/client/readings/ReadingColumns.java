@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.csv.Timestamps;
 import io.gridshed.protocol.message.Limits;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -92,11 +93,16 @@ public final class ReadingColumns {
 
     /** Returns whether the energy is empty, which marks a missing reading. */
     public boolean isMissing() {
-        if (energy.isEmpty() && !start.isEmpty() && !length.isEmpty()) {
+        if (energy.isEmpty() && !start.isEmpty() && !length.isEmpty() && !isPlaceholder()) {
             // The rows around a clock change are located by their predecessors, with or without a value.
             var _ = getStartMillis();
         }
         return energy.isEmpty();
+    }
+
+    /** Returns whether the row has no energy and is in the hour that a spring clock change skips, so that it has no start. */
+    public boolean isPlaceholder() {
+        return energy.isEmpty() && start.getOccurrences(timeZone, dateFormat).isEmpty();
     }
 
     /** Returns the energy, rounded half to even to whole Wh. */
@@ -112,6 +118,9 @@ public final class ReadingColumns {
 
     private Instant resolveStart() {
         List<Instant> occurrences = start.getOccurrences(timeZone, dateFormat);
+        if (occurrences.isEmpty()) {
+            throw start.createError(Timestamps.describeClockChange("does not exist", timeZone));
+        }
         Instant first = occurrences.getFirst();
         if (first.isBefore(Instant.EPOCH) || first.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
             throw start.createError("is out of range");

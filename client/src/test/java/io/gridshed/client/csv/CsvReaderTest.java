@@ -13,6 +13,13 @@ import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +39,9 @@ class CsvReaderTest {
                 "DEVICE_ID\tRATED_KW\na\t1.5\nb\t2.0\n",
                 "rated_kw|note|deviceId\n1.5|x|a\n2||b\n",
                 "Enrolled \"devices, July\n\n\"device_id\",\"rated_kw\"\n\"a\",\"1.5\"\n,\n\n b , 2 ,,\n",
+                "\uFEFF\"Name (Last, First)\",device_id,\"Demand\r\n(kW, peak)\",rated_kw\nx,a,9,1.5\ny,b,9,2\n",
+                "\"Enrolled devices\ndevice_id,rated_kw\na,1.5\nb,2\n",
+                "\"x,device_id,rated_kw,y,z\";device_id;rated_kw\n;a;1,5\n;b;2\n",
                 "device_id,rated_kw\na,15e-1\ndevice_id,rated_kw\nb,2\n"
             })
     void readsEverySpellingAlike(String text) throws IOException {
@@ -45,6 +55,7 @@ class CsvReaderTest {
             value = {
                 "title\\n\\ndevice_id,rated_kw\\na,1\\n\\nb,x # f.csv, line 6: rated_kw='x' is not a number",
                 "device_id,rated_kw\\n\"a\\nb\",1\\n,2 # f.csv, line 4: device_id is empty",
+                "device_id,\"a\\nb\",rated_kw\\na,,x # f.csv, line 3: rated_kw='x' is not a number",
                 "device_id,rated_kw\\na,1,5 # f.csv, line 2: the row has more values than the 2 columns",
                 "device_id,rated_kw\\na,\"1,500\" # f.csv, line 2: rated_kw='1,500' is ambiguous",
                 "device_id;rated_kw\\na;1,5\\nb;1.500 # f.csv, line 3: rated_kw='1.500' is ambiguous",
@@ -59,6 +70,32 @@ class CsvReaderTest {
         assertThatThrownBy(() -> readRows(text.replace("\\n", "\n")))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Property(seed = "1", tries = 500)
+    void readsTheSameValuesWhateverQuotedNamesTheHeaderHas(
+            @ForAll @Size(max = 3)
+                    List<@StringLength(max = 8) @Chars({'a', ' ', ',', ';', '\t', '|', '"', '\n', '\r'}) String> names,
+            @ForAll @IntRange(max = 3) int separatorIndex)
+            throws IOException {
+        char separator = ",;\t|".charAt(separatorIndex);
+        String extraNames = names.stream()
+                .map(name -> '"' + name.replace("\"", "\"\"") + '"' + separator)
+                .collect(Collectors.joining());
+        String extraValues = ("9" + separator).repeat(names.size());
+
+        assertThat(readRows(extraNames + "device_id" + separator + extraNames + "rated_kw\n" + extraValues + "a"
+                        + separator + extraValues + "1.5"))
+                .containsExactly("a=1.5");
+    }
+
+    @Test
+    void findsTheSeparatorOfOneColumnBesideEmptyOnes() throws IOException {
+        var input = new ByteArrayInputStream("home_id;;\nh1;;\n".getBytes(UTF_8));
+        try (CsvReader reader = CsvReader.openReader(input, "f.csv", List.of("home_id"))) {
+            assertThat(reader.nextRow()).isTrue();
+            assertThat(reader.getColumn("home_id").getText()).isEqualTo("h1");
+        }
     }
 
     @Test
@@ -95,6 +132,8 @@ class CsvReaderTest {
                 "2026-07-01 17:00-05:00",
                 "2026-07-01 17:00:00 -0500",
                 "2026-07-01 22:00:00 UTC",
+                "2026-07-01 22:00:00 utc",
+                "2026-07-01t22:00:00z",
                 "2026-07-01 17:00",
                 "2026/7/1 5:00 PM",
                 "1.7.2026 17:00",

@@ -52,6 +52,16 @@ class ReadingColumnsTest {
     }
 
     @Test
+    void skipsOnlyAnEmptyRowInTheHourThatAClockChangeSkips() throws IOException {
+        String file = HEADER + "a,2026-03-08 01:00,3600,1\na,2026-03-08 02:00,3600,%s\na,2026-03-08 03:00,3600,3\n";
+
+        assertThat(readRows(file.formatted(""), null, ReadingColumns::getWattHours))
+                .containsExactly(1, 3);
+        assertThatThrownBy(() -> readRows(file.formatted("2"), null, ReadingColumns::getStartMillis))
+                .hasMessageContainingAll("line 3", "does not exist");
+    }
+
+    @Test
     void refusesARepeatedLocalTimeAfterAGap() {
         String file = HEADER + "a,2026-11-01 00:30,900,1\na,2026-11-01 01:15,900,1\n";
 
