@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
 import com.fasterxml.jackson.databind.cfg.MapperBuilder;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
@@ -30,6 +32,15 @@ import java.util.Locale;
  */
 public final class Mappers {
     public static final ObjectMapper JSON = configureMapper(JsonMapper.builder());
+
+    /**
+     * For request bodies. Jackson reads an empty or blank string as null for a time, number or boolean, so an unset variable
+     * in a script would select the field's default.
+     */
+    public static final ObjectMapper REQUEST_JSON = configureMapper(JsonMapper.builder()
+            .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(true)
+                    .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)));
+
     public static final ObjectMapper YAML = configureMapper(YAMLMapper.builder()
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .enable(YAMLGenerator.Feature.MINIMIZE_QUOTES)

@@ -94,7 +94,7 @@ public final class Request {
     public <T> T readJson(Class<T> type) throws IOException {
         byte[] body = openBody().readAllBytes();
         try {
-            T value = Mappers.JSON
+            T value = Mappers.REQUEST_JSON
                     .readerFor(type)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readValue(body.length == 0 ? "{}".getBytes(UTF_8) : body);

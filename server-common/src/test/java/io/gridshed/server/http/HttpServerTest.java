@@ -98,6 +98,19 @@ class HttpServerTest {
         context.close();
     }
 
+    @ParameterizedTest
+    @CsvSource({"start,''", "start,' '", "end,''", "priority,''", "ramp_in_s,' '", "confirm,''", "scope,''"})
+    void refusesAnEmptyStringForAValueOfAnotherType(String key, String value) {
+        var request = ApiRequest.createRequest("POST", "/events")
+                .withJson(Map.of("target_mw", 1, "duration_s", 60, key, value));
+
+        assertThatThrownBy(() -> client.sendRequest(request, EventRequest.class))
+                .isInstanceOfSatisfying(
+                        ProblemException.class,
+                        e -> assertThat(e.getProblem().status()).isEqualTo(400))
+                .hasMessageContainingAll(key, "must be");
+    }
+
     /** A client that stopped at the end of the value would close its connection instead of reusing it. */
     @Test
     void readsAJsonResponseToItsEnd() {
