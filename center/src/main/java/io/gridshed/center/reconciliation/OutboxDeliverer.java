@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 /**
  * Delivers one region's outbox in order, in batches: a message takes the items that were committed during the one before.
  *
- * <p>A region answers an exemption or a release only when it is in effect on the devices, which can take many seconds.
+ * <p>A region answers an exemption, a release or an import into an exempt home only when it is in effect on the devices, which can take many seconds.
  * The next batch is therefore sent as soon as the previous one is <em>committed</em> there, and the answers are recorded
  * in order as they arrive. Batches with enrollments are sent ahead even of that, so that an import does not pay a round trip for
  * each. Such a message names its predecessor, and the region applies it only after that.
@@ -138,7 +138,8 @@ final class OutboxDeliverer {
             return true;
         }
         Batch batch = attempt.batch();
-        if (!batch.hasChange(change -> change.hasAddRestriction() || change.hasReleaseDevices())) {
+        if (!batch.hasEnrollment()
+                && !batch.hasChange(change -> change.hasAddRestriction() || change.hasReleaseDevices())) {
             return false;
         }
         RegionStatus status = link.fetchStatus();

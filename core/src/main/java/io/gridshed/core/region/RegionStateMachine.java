@@ -279,6 +279,15 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
     }
 
+    /** Returns a new bitmap of the {@code candidates} that any restriction covers. */
+    public RoaringBitmap filterRestrictedDevices(RoaringBitmap candidates) {
+        var devices = new RoaringBitmap();
+        data.restrictions
+                .streamRestrictions(candidates)
+                .forEach(active -> devices.or(RoaringBitmap.and(active.devices(), candidates)));
+        return devices;
+    }
+
     /** Streams the restrictions in force by identifier, with their homes but without their devices. */
     public Stream<Restriction> streamRestrictions() {
         return data.restrictions.getRestrictions().stream().map(ActiveRestriction::restriction);

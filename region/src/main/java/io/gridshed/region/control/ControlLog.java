@@ -4,12 +4,15 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EntryFragment;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
@@ -146,10 +149,15 @@ public final class ControlLog implements ControlPlane {
         CompletableFuture<ControlResult> commit = sequenceGate.appendInOrder(change);
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
         if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
-            return commit;
+            return commit.thenCompose(result -> {
+                RoaringBitmap devices = result.getRejection() == Rejection.REJECTION_NONE
+                        ? findRestrictedEnrollments(changes)
+                        : new RoaringBitmap();
+                return devices.isEmpty() ? commit : awaitEffect(commit, () -> devices);
+            });
         }
         return awaitEffect(commit, () -> {
-            var devices = new RoaringBitmap();
+            RoaringBitmap devices = findRestrictedEnrollments(changes);
             for (RegistryChange part : changes) {
                 devices.or(findRestrictedDevices(part.getAddRestriction()));
                 devices.or(findDevices(part.getReleaseDevices().getDeviceIdsList()));
@@ -244,6 +252,19 @@ public final class ControlLog implements ControlPlane {
 
     private RoaringBitmap findRestrictedDevices(Restriction restriction) {
         return state.findRestrictedDevices(restriction.getRestrictionId()).orElseGet(RoaringBitmap::new);
+    }
+
+    /** Returns the commanded devices of {@code changes} that a restriction covers, which may be one of their new home. */
+    private RoaringBitmap findRestrictedEnrollments(List<RegistryChange> changes) {
+        if (state.streamRestrictions().findAny().isEmpty()) {
+            return new RoaringBitmap();
+        }
+        RoaringBitmap enrolled = findDevices(changes.stream()
+                .flatMap(change -> RegionInputs.listEnrolledDevices(change).stream())
+                .map(DeviceRecord::getDeviceId)
+                .toList());
+        return state.filterRestrictedDevices(
+                Bitmaps.filterBitmap(enrolled, deviceIndex -> !state.isNeverCommanded(deviceIndex)));
     }
 
     private RoaringBitmap findDevices(List<String> deviceIds) {

@@ -147,6 +147,27 @@ class ControlLogTest {
     }
 
     @Test
+    void holdsRepeatedImportIntoExemptHomeUntilDeviceConfirms() {
+        var _ = control.applyRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(3)
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("x").addHomeIds("h2"))
+                .build());
+        RegistryChange.Builder change = createEnrollment(4, 2).toBuilder();
+        change.getEnrollDevicesBuilder().getDevicesBuilder(0).setHomeId("h2");
+
+        var first = control.applyRegistryChange(change.build());
+        var repeated = control.applyRegistryChange(change.build());
+
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(List.of(first, repeated)).noneMatch(CompletableFuture::isDone);
+        observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
+        advanceTime(Duration.ZERO);
+        assertThat(first).isCompleted();
+        assertThat(repeated).isCompleted();
+    }
+
+    @Test
     void holdsReleaseOfOwnershipUntilDeviceConfirms() {
         var acknowledgement = control.applyRegistryChange(RegistryChange.newBuilder()
                 .setCenterSequence(3)

@@ -21,9 +21,6 @@ public final class ExemptionModel {
     /** Exceeds the error of the servers' time. */
     private static final long EXPIRY_MARGIN_MICROS = 2_000_000;
 
-    /** Unlike an exemption, an import is acknowledged without waiting for curtailments in transit. */
-    private static final long TRANSIT_MICROS = 12_300_000;
-
     private final RegistryModel registry;
     private final EventModel events;
     private final List<Entry> entries = new ArrayList<>();
@@ -43,11 +40,7 @@ public final class ExemptionModel {
     Optional<ExemptionRequest> findViolatedExemption(Curtailment curtailment) {
         return entries.stream()
                 .filter(entry -> isCovered(
-                        entry,
-                        curtailment.deviceId(),
-                        curtailment.timeMicros(),
-                        TRANSIT_MICROS,
-                        Operation::getAcknowledgedMicros))
+                        entry, curtailment.deviceId(), curtailment.timeMicros(), Operation::getAcknowledgedMicros))
                 .filter(entry -> entry.request().eventId() == null
                         || events.isSameEvent(
                                 entry.request().eventId(),
@@ -64,7 +57,7 @@ public final class ExemptionModel {
             boolean isListed = reasons.contains(entry.request().reason());
             if (!isListed
                     && entry.request().eventId() == null
-                    && isCovered(entry, deviceId, toMicros, 0, Operation::getCommittedMicros)) {
+                    && isCovered(entry, deviceId, toMicros, Operation::getCommittedMicros)) {
                 differences.add("lacks " + entry.request());
             } else if (isListed && !mayBeCovered(entry, deviceId, fromMicros)) {
                 differences.add("must not have " + entry.request());
@@ -75,11 +68,7 @@ public final class ExemptionModel {
 
     /** Returns whether every order of the operations that are complete at {@code timeMicros} covers the device then. */
     private boolean isCovered(
-            Entry entry,
-            String deviceId,
-            long timeMicros,
-            long importDelayMicros,
-            ToLongFunction<Operation> getCompletionMicros) {
+            Entry entry, String deviceId, long timeMicros, ToLongFunction<Operation> getCompletionMicros) {
         Operation operation = entry.operation();
         if (getCompletionMicros.applyAsLong(operation) >= timeMicros
                 || timeMicros >= findEarliestEndMicros(entry, deviceId)) {
@@ -104,7 +93,7 @@ public final class ExemptionModel {
         return home.listWrites().stream()
                 .map(Register.Write::operation)
                 .filter(change -> change.getSentMicros() >= committedMicros
-                        && getCompletionMicros.applyAsLong(change) < timeMicros - importDelayMicros)
+                        && getCompletionMicros.applyAsLong(change) < timeMicros)
                 .map(Operation::getCommittedMicros)
                 .filter(changeMicros ->
                         entry.removals().stream().allMatch(removal -> changeMicros < removal.getSentMicros()))
