@@ -1,6 +1,7 @@
 package io.gridshed.cli.device;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.client.operator.ApiRequest;
@@ -14,6 +15,7 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +69,11 @@ public final class DeviceCommand {
         }
 
         final ExemptionRequest createRequest(ExemptionKind kind, @Nullable String eventId) throws IOException {
+            List<String> deviceIds = new ArrayList<>();
+            List<String> allHomeIds = new ArrayList<>(requireNonNullElse(homeIds, List.of()));
+            selection.addRestrictedIds(kind, deviceIds, allHomeIds, getErr());
             return new ExemptionRequest(
-                    kind, selection.readDeviceIds(), homeIds, reason, getTimes().parseTime("--until", until), eventId);
+                    kind, deviceIds, allHomeIds, reason, getTimes().parseTime("--until", until), eventId);
         }
     }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Homes, medical lists, their confidentiality and local times, on a real center and regions in Chicago's time zone. */
@@ -149,6 +150,20 @@ class HomesEndToEndTest {
         JsonNode repeated = cluster.runForJson("device exempt --device-file", file);
         assertThat(repeated.get("new_count").asInt()).isZero();
         assertThat(repeated.get("unchanged_count").asInt()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, exempt", "2, exempt --reason oxygen", "3, exempt --site north", "4, opt-out"})
+    void restrictsTheHomesOfAFileThatAlsoNamesDevices(int number, String command) throws IOException {
+        enrollDevices("named-%d,north,thermostat,3,file-%<d\nsibling-%<d,north,battery,5,file-%<d".formatted(number));
+
+        cluster.runForJson(
+                "device " + command + " --device-file",
+                writeFile("Home ID,Device ID\nfile-%d,named-%<d\n".formatted(number)));
+
+        assertThat(cluster.runForJson("device show --site north sibling-" + number)
+                        .at("/live/exemptions"))
+                .hasSize(1);
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.util.List;
 public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Column until) {
     public static final List<String> REQUIRED_COLUMNS = List.of("home_id or device_id");
 
+    private static final String HOME_SYNONYMS =
+            "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
     private static final List<String> REASON_NAMES =
             List.of("reason", "condition", "equipment", "medical_condition", "medical_equipment");
     private static final List<String> END_NAMES = List.of(
@@ -30,6 +32,20 @@ public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Co
                 reader.getColumn("home_id"),
                 findColumn(reader, REASON_NAMES),
                 findColumn(reader, END_NAMES));
+    }
+
+    /** Throws if the file lacks {@code home_id}, and has an ignored column that may be meant for it. */
+    public static void checkHomeColumn(CsvReader reader) {
+        reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
+    }
+
+    /** Throws if the current row names neither a home nor a device. */
+    public void checkRow(CsvReader reader) {
+        if ((deviceId.getOptionalText() + homeId.getOptionalText())
+                .codePoints()
+                .noneMatch(Character::isLetterOrDigit)) {
+            throw reader.createError("the row has neither a home_id nor a device_id; add one, or remove the row");
+        }
     }
 
     private static Column findColumn(CsvReader reader, List<String> names) {
