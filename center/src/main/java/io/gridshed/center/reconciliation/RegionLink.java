@@ -141,6 +141,11 @@ public final class RegionLink {
         return readStatus(EVENT_STATUS_HEDGE_DELAY, stub -> stub.getEventStatus(request));
     }
 
+    /** As {@link #fetchStatus}, but does not block, and fails quickly for a region that is cut off. */
+    public CompletableFuture<RegionStatus> queryStatus() {
+        return queryRegion(HEDGE_DELAY, RegionLink::requestStatus);
+    }
+
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
         return readStatus(
                 DEVICE_STATUS_HEDGE_DELAY,

@@ -4,13 +4,26 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The comfort limits of a device file. Their ranges exclude degrees Fahrenheit and fractions of 1. */
 final class ComfortColumns {
+    private final CsvReader reader;
     private final Column minimum;
     private final Column maximum;
 
+    private record RetainedLimit(double value, boolean isMinimum) {
+        @Override
+        public String toString() {
+            return (isMinimum ? "comfort_min=" : "comfort_max=") + value;
+        }
+    }
+
     ComfortColumns(CsvReader reader) {
+        this.reader = reader;
         minimum = reader.getColumn("comfort_min");
         maximum = reader.getColumn("comfort_max");
     }
@@ -26,35 +39,66 @@ final class ComfortColumns {
         }
     }
 
+    /** Streams the limits of {@code device} whose columns the file lacks, each as NAME=VALUE. */
+    Stream<String> streamRetainedLimits(DeviceRecord device) {
+        return listRetainedLimits(device).stream().map(RetainedLimit::toString);
+    }
+
+    /** An earlier release kept a limit through a change of type, so an enrolled limit may be out of range. */
+    void checkRetainedRanges(DeviceRecord device) {
+        for (RetainedLimit limit : listRetainedLimits(device)) {
+            findDefect(limit.value(), DeviceType.ALL.get(device.getDeviceType()), limit.isMinimum())
+                    .ifPresent(defect -> {
+                        throw reader.createError("the enrolled %s %s; add that column".formatted(limit, defect));
+                    });
+        }
+    }
+
+    private List<RetainedLimit> listRetainedLimits(DeviceRecord device) {
+        List<RetainedLimit> limits = new ArrayList<>();
+        if (!minimum.isPresent() && device.getComfortMinimumTenths() != 0) {
+            limits.add(new RetainedLimit(device.getComfortMinimumTenths() / 10.0, /* isMinimum= */ true));
+        }
+        if (!maximum.isPresent() && device.getComfortMaximumTenths() != 0) {
+            limits.add(new RetainedLimit(device.getComfortMaximumTenths() / 10.0, /* isMinimum= */ false));
+        }
+        return limits;
+    }
+
     private static int parseTenths(Column column, DeviceType type, boolean isMinimum) {
         if (column.isEmpty()) {
             return 0;
         }
-        double limit = switch (type) {
-            case THERMOSTAT -> parseCelsius(column, isMinimum ? 30 : 45);
-            case WATER_HEATER -> parseCelsius(column, isMinimum ? 65 : 85);
-            case BATTERY, EV_CHARGER -> parsePercent(column);
-        };
+        double limit = column.getDouble();
+        Optional<String> defect = findDefect(limit, type, isMinimum);
+        if (defect.isPresent()) {
+            throw column.createError(defect.get());
+        }
         return (int) Math.round(limit * 10);
     }
 
-    private static double parseCelsius(Column column, int maxCelsius) {
-        double celsius = column.getDouble();
-        if (celsius < 0 || celsius > maxCelsius) {
-            throw column.createError(
-                    "must be from 0 to " + maxCelsius + " degrees Celsius; convert degrees Fahrenheit");
-        }
-        return celsius;
+    private static Optional<String> findDefect(double limit, DeviceType type, boolean isMinimum) {
+        return switch (type) {
+            case THERMOSTAT -> findCelsiusDefect(limit, isMinimum ? 30 : 45);
+            case WATER_HEATER -> findCelsiusDefect(limit, isMinimum ? 65 : 85);
+            case BATTERY, EV_CHARGER -> findPercentDefect(limit);
+        };
     }
 
-    private static double parsePercent(Column column) {
-        double percent = column.getDouble();
+    private static Optional<String> findCelsiusDefect(double celsius, int maxCelsius) {
+        return celsius < 0 || celsius > maxCelsius
+                ? Optional.of("must be from 0 to " + maxCelsius + " degrees Celsius; convert degrees Fahrenheit")
+                : Optional.empty();
+    }
+
+    private static Optional<String> findPercentDefect(double percent) {
         if (percent < 0 || percent > 100) {
-            throw column.createError("must be from 0 to 100 percent");
+            return Optional.of("must be from 0 to 100 percent");
         }
-        if (percent > 0 && percent <= 1) {
-            throw column.createError("is probably a fraction; write it in percent, as " + Math.round(percent * 100));
-        }
-        return percent;
+        // A limit is stored and exported in tenths.
+        return percent > 0 && Math.round(percent * 10) <= 10
+                ? Optional.of(
+                        "is probably a fraction; write it in percent, as " + Math.min(100, Math.round(percent * 100)))
+                : Optional.empty();
     }
 }

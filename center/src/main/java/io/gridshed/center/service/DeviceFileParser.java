@@ -9,6 +9,7 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
@@ -18,13 +19,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks each row of a device file by itself and against the directory. {@link DeviceIdentifierCheck} compares the rows. */
 final class DeviceFileParser {
     static final List<String> REQUIRED_COLUMNS = List.of("device_id", "region", "device_type", "rated_kw");
-
-    static final String HOME_SYNONYMS =
-            "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
 
     /** No appliance in a home comes near it, so a higher value is in watts by mistake. */
     private static final double MAX_RATED_KW = 350;
@@ -105,7 +104,7 @@ final class DeviceFileParser {
 
     /** Refuses a misnamed column, and returns the numbers of the record fields whose columns the file lacks. */
     List<Integer> checkHeader() {
-        reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
+        ExemptionColumns.checkHomeColumn(reader);
         reader.checkNoNearMiss("substation", "substation");
         reader.checkNoNearMiss("feeder", "feeder|circuit");
         reader.checkNoNearMiss("program", "program");
@@ -155,12 +154,20 @@ final class DeviceFileParser {
         rows.directoryIndexes.add(index);
         rows.directoryIndexLineNumbers.add(Math.toIntExact(reader.getLineNumber()));
         DeviceRecord enrolled = directory.getRecord(index);
+        String currentRegion = directory.getFinalRegion(index);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());
+        if (!device.equals(enrolled) || currentRegion.isEmpty()) {
+            checkRetainedLimits(enrolled, device);
+        }
         if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
             rows.releasingRegions.add(directory.getRegion(index));
         }
-        String currentRegion = directory.getFinalRegion(index);
         if (currentRegion.isEmpty()) {
+            // Other spellings may have been enrolled or exempted since the removal.
+            rows.newDeviceIds.addId(device.getDeviceId(), reader.getLineNumber());
+            rows.newHomeIds.addId(device.getHomeId(), reader.getLineNumber());
+            rows.newSubstations.addId(device.getSubstation(), reader.getLineNumber());
+            rows.newFeeders.addId(device.getFeeder(), reader.getLineNumber());
             rows.addRow(regionName, device, Change.NEW);
         } else if (currentRegion.equals(regionName)) {
             rows.addRow(regionName, device, device.equals(enrolled) ? Change.UNCHANGED : Change.UPDATED);
@@ -168,6 +175,24 @@ final class DeviceFileParser {
             throw region.createError("differs from the region of device_id='%s', which is %s; use 'device move'"
                     .formatted(device.getDeviceId(), currentRegion));
         }
+    }
+
+    /** Checks the limits whose columns the file lacks against the type that the device will have. */
+    private void checkRetainedLimits(DeviceRecord enrolled, DeviceRecord device) {
+        if (device.getDeviceType() != enrolled.getDeviceType()) {
+            Stream.concat(comfort.streamRetainedLimits(device), metering.streamRetainedLimits(device))
+                    .findFirst()
+                    .ifPresent(limit -> {
+                        throw deviceType.createError(
+                                "would keep %s, which was enrolled for a %s; add that column, with an empty cell for no limit"
+                                        .formatted(
+                                                limit,
+                                                DeviceType.ALL
+                                                        .get(enrolled.getDeviceType())
+                                                        .getExternalName()));
+                    });
+        }
+        comfort.checkRetainedRanges(device);
     }
 
     private String parseRegion() {

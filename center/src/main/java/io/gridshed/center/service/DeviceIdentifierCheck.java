@@ -26,8 +26,8 @@ final class DeviceIdentifierCheck {
     DeviceIdentifierCheck(CsvReader reader, DeviceDirectory directory) {
         this.reader = reader;
         this.directory = directory;
-        deviceIds = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
-        homeIds = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId);
+        deviceIds = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId, Restriction::getDeviceIdsList);
+        homeIds = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
         substations = new SpellingCheck(reader, "substation", DeviceRecord::getSubstation);
         feeders = new SpellingCheck(reader, "feeder", DeviceRecord::getFeeder);
         programs = new SpellingCheck(reader, "program", DeviceRecord::getProgram);
@@ -49,13 +49,18 @@ final class DeviceIdentifierCheck {
         }
     }
 
-    /** After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. */
-    void checkRegistry(Stream<Restriction> restrictions) {
+    /**
+     * After the last row, compares the new identifiers with those of {@code restrictions} and of the directory. Returns the
+     * checks that remain for after the commit.
+     */
+    List<ConcurrentSpellingCheck> checkRegistry(Stream<Restriction> restrictions) {
         restrictions.forEach(restriction -> {
-            restriction.getHomeIdsList().forEach(homeIds::checkExemptId);
-            restriction.getDeviceIdsList().forEach(deviceIds::checkExemptId);
+            homeIds.checkRestriction(restriction);
+            deviceIds.checkRestriction(restriction);
         });
-        SpellingCheck.checkDirectory(directory, List.of(deviceIds, homeIds, substations, feeders));
+        List<SpellingCheck> checks = List.of(deviceIds, homeIds, substations, feeders);
+        SpellingCheck.checkDirectory(directory, checks, /* includesRemoved= */ false);
+        return checks.stream().map(SpellingCheck::createConcurrentCheck).toList();
     }
 
     private Optional<RowDefect> findRepeatedEnrolledDevice(DeviceRows rows) {

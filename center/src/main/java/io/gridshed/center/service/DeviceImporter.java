@@ -82,6 +82,7 @@ public final class DeviceImporter {
                 throw ProblemType.REFUSED.createException(
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " batches of devices are undelivered");
             }
+            long initialSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             try (CsvReader reader = CsvReader.openReader(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
                 Set<String> programs = replica
                         .readState(state -> state.getPolicies().listPrograms())
@@ -99,7 +100,7 @@ public final class DeviceImporter {
             if (isDryRun) {
                 run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", 0);
             } else {
-                run.commitFile(principal, fileName);
+                run.commitFile(principal, fileName, initialSequence);
             }
         } finally {
             importPermit.release();
@@ -112,6 +113,7 @@ public final class DeviceImporter {
         private final ReportListener listener;
         private final Set<String> regions;
         private long committedCount;
+        private int committedBatchCount;
         private long lastReportNanos = context.timeSource().getMonotonicNanos();
         private @Nullable String conflict;
 
@@ -124,7 +126,8 @@ public final class DeviceImporter {
             regions = new TreeSet<>(Sets.union(staged.getRowCountByRegion().keySet(), staged.getReleasingRegions()));
         }
 
-        void commitFile(String principal, String fileName) throws IOException {
+        /** @param initialSequence the outbox's last sequence before the file was checked */
+        void commitFile(String principal, String fileName, long initialSequence) throws IOException {
             String requestId = runner.recordAction(
                     principal,
                     "import_devices",
@@ -134,6 +137,7 @@ public final class DeviceImporter {
                             staged.getRowCount(DeviceRows.Change.UPDATED)));
             try {
                 commitBatches(requestId);
+                checkConcurrentSpellings(initialSequence);
             } catch (LogUnavailableException | OutcomeUnknownException e) {
                 sendReport(
                         Outcome.UNKNOWN,
@@ -182,6 +186,16 @@ public final class DeviceImporter {
             }
         }
 
+        /** Each batch adds one item to the outbox, so any further item may be that of a concurrent import or exemption. */
+        private void checkConcurrentSpellings(long initialSequence) {
+            long itemCount = replica.readState(state -> state.getOutbox().getLastSequence()) - initialSequence;
+            if (itemCount != committedBatchCount
+                    || !staged.getReleasingRegions().isEmpty()) {
+                ConcurrentSpellingCheck.findConflict(staged.getConcurrentChecks(), replica)
+                        .ifPresent(detail -> conflict = detail);
+            }
+        }
+
         private static boolean isWindowFull(Deque<Append> inFlight, String region) {
             return inFlight.size() == MAX_IN_FLIGHT_BATCH_COUNT
                     || inFlight.stream()
@@ -198,6 +212,7 @@ public final class DeviceImporter {
                 conflict = decision.getRefusal().getDetail();
             }
             committedCount += append.deviceCount();
+            committedBatchCount++;
             sendProgress();
         }
 

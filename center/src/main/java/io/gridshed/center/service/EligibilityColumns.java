@@ -10,12 +10,16 @@ import java.util.regex.Pattern;
  * cannot store them, so it refuses a row in which they do.
  */
 final class EligibilityColumns {
-    private static final Pattern FLAG_NAME =
-            Pattern.compile("medic|lifesupport|criticalcare|vulnerab|exempt|opt(ed)?out|donot|exclu");
+    private static final Pattern FLAG_NAME = Pattern.compile(
+            "medic|life(support|sustain|saving)|critical(?!peak|ity)|vulnerab|oxygen|dialysis|ventilator"
+                    + "|(essential|sensitive|protected|priority)(load|customer|care|service)|special(need|care)|electric(ity|ally)?dependent"
+                    + "|^(is|has)?(mbl|lse|psr|dme|med(base(line)?|alert|cert)?|protected)(flag|ind(icator)?|status|yn|customer)?$"
+                    + "|exempt|opt(ed)?out|donot|exclu");
     private static final Pattern UNSET_FLAG = Pattern.compile("(?i)|n|no|none|n/a|f|false|0|-");
     private static final Pattern STATUS_NAME = Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible");
-    private static final Pattern INACTIVE_STATUS = Pattern.compile("(?i)n|no|false|0|closed|disabled|removed"
-            + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out).*");
+    private static final Pattern INACTIVE_STATUS = Pattern.compile(
+            "(?i)n|no|false|0|closed|disabled|removed"
+                    + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out|moved?.?out|vacant|deceased).*");
 
     private final List<Column> flags;
     private final List<Column> statuses;

@@ -6,11 +6,13 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Restriction;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a medical list: in each row a home, a device or both, and optionally a reason and an end. */
@@ -44,13 +47,15 @@ final class ExemptionFileParser {
         this.reader = reader;
         this.zones = zones;
         columns = ExemptionColumns.findColumns(reader);
-        reader.checkNoNearMiss("home_id", DeviceFileParser.HOME_SYNONYMS);
-        deviceSpellings = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId);
-        homeSpellings = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId);
+        ExemptionColumns.checkHomeColumn(reader);
+        deviceSpellings =
+                new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId, Restriction::getDeviceIdsList);
+        homeSpellings = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
     }
 
     /** @param dateFormat null to derive the order of day and month from the file's unambiguous dates */
-    List<Row> parseRows(DeviceDirectory directory, @Nullable DateFormat dateFormat) throws IOException {
+    List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions, @Nullable DateFormat dateFormat)
+            throws IOException {
         List<TextRow> rows = new ArrayList<>();
         while (reader.nextRow()) {
             if (rows.size() == MAX_ROW_COUNT) {
@@ -61,7 +66,11 @@ final class ExemptionFileParser {
         if (rows.isEmpty()) {
             throw reader.createError("no home or device follows the header");
         }
-        SpellingCheck.checkDirectory(directory, List.of(deviceSpellings, homeSpellings));
+        restrictions.forEach(restriction -> {
+            deviceSpellings.compareRestriction(restriction);
+            homeSpellings.compareRestriction(restriction);
+        });
+        SpellingCheck.checkDirectory(directory, List.of(deviceSpellings, homeSpellings), /* includesRemoved= */ true);
         DateFormat format = dateFormat == null
                 ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)
                 : dateFormat;
@@ -75,13 +84,16 @@ final class ExemptionFileParser {
                 .toList();
     }
 
+    /** Call it after {@link #parseRows}. */
+    List<ConcurrentSpellingCheck> createConcurrentChecks() {
+        return List.of(deviceSpellings.createConcurrentCheck(), homeSpellings.createConcurrentCheck());
+    }
+
     private TextRow readRow() {
         String deviceId = DeviceFileParser.checkIdentifier(
                 columns.deviceId(), columns.deviceId().getOptionalText());
         String homeId = DeviceFileParser.readName(columns.homeId());
-        if ((deviceId + homeId).codePoints().noneMatch(Character::isLetterOrDigit)) {
-            throw reader.createError("the row has neither a home_id nor a device_id; add one, or remove the row");
-        }
+        columns.checkRow(reader);
         deviceSpellings.addId(deviceId);
         homeSpellings.addId(homeId);
         return new TextRow(
@@ -99,7 +111,9 @@ final class ExemptionFileParser {
         try {
             return zones.stream()
                     .map(zone -> Timestamps.parseEnd(row.end(), zone, format))
-                    .max(Comparator.naturalOrder());
+                    .max(Comparator.naturalOrder())
+                    // Customer systems write a far-future date for "no end".
+                    .filter(end -> end.isBefore(Checks.MAX_TIME));
         } catch (IllegalArgumentException e) {
             throw reader.createError(
                     row.lineNumber(),

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.client.csv.CsvReader;
@@ -20,6 +21,7 @@ import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,21 +30,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a medical list. Each row becomes an exemption of its own, with its own audit entry. An import only adds, and
- * skips a row that is already in force, so it can be repeated.
+ * skips a row that is certain to be in force, so it can be repeated.
  */
 public final class ExemptionImporter {
     /** Enough to share fsyncs, and few enough that a cancel does not queue behind many. */
@@ -54,6 +58,7 @@ public final class ExemptionImporter {
     private final List<ZoneId> zones;
     private final CenterSettings settings;
     private final CenterReplica replica;
+    private final RegionLinks links;
     private final RequestRunner runner;
     private final Semaphore importPermit = new Semaphore(1);
 
@@ -61,7 +66,8 @@ public final class ExemptionImporter {
     public record Options(
             String principal, String fileName, @Nullable DateFormat dateFormat, boolean isDryRun) {}
 
-    ExemptionImporter(ClusterConfig config, CenterSettings settings, CenterReplica replica) {
+    ExemptionImporter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.links = links;
         zones = config.regions().stream().map(RegionConfig::timeZone).distinct().toList();
         this.settings = settings;
         this.replica = replica;
@@ -75,14 +81,17 @@ public final class ExemptionImporter {
         }
         try (CsvReader reader = CsvReader.openReader(file, options.fileName(), ExemptionColumns.REQUIRED_COLUMNS)) {
             DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-            List<ExemptionFileParser.Row> rows =
-                    new ExemptionFileParser(reader, zones).parseRows(directory, options.dateFormat());
+            var parser = new ExemptionFileParser(reader, zones);
+            List<ExemptionFileParser.Row> rows = parser.parseRows(
+                    directory,
+                    ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction),
+                    options.dateFormat());
             var run = new ImportRun(options, reader.getIgnoredColumns(), output);
             run.classifyRows(rows, directory);
             if (options.isDryRun()) {
                 run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", List.of());
             } else {
-                run.commitFile();
+                run.commitFile(parser.createConcurrentChecks());
             }
         } finally {
             importPermit.release();
@@ -95,6 +104,11 @@ public final class ExemptionImporter {
         private final OutputStream output;
         private final List<ExemptionRequest> newRequests = new ArrayList<>();
         private final Set<String> restrictionIds = new HashSet<>();
+        /** The regions of the skipped rows. An earlier change there may be what puts a device under their exemptions. */
+        private final Set<String> skippedRowRegions = new TreeSet<>();
+        /** The skipped rows whose exemption a cut-off region has yet to confirm. */
+        private final Set<ExemptionRequest> unconfirmedRequests = new LinkedHashSet<>();
+
         private final List<Long> expiredLines = new ArrayList<>();
         private final List<Long> unenrolledLines = new ArrayList<>();
         private int unchangedCount;
@@ -107,14 +121,8 @@ public final class ExemptionImporter {
         }
 
         void classifyRows(List<ExemptionFileParser.Row> rows, DeviceDirectory directory) {
-            Set<Restriction> contents = rows.stream()
-                    .map(row -> getContent(createRestriction("", row.request())))
-                    .collect(Collectors.toSet());
-            Map<Restriction, String> idsByContent = new HashMap<>();
-            ExemptionService.streamRecordsInForce(replica)
-                    .map(RestrictionRecord::getRestriction)
-                    .filter(restriction -> contents.contains(getContent(restriction)))
-                    .forEach(restriction -> idsByContent.put(getContent(restriction), restriction.getRestrictionId()));
+            ExistingExemptions existing =
+                    findExistingExemptions(Lists.transform(rows, ExemptionFileParser.Row::request));
             Set<String> unenrolledHomeIds = rows.stream()
                     .flatMap(row -> row.request().homeIds().stream())
                     .collect(Collectors.toCollection(HashSet::new));
@@ -135,11 +143,7 @@ public final class ExemptionImporter {
                                 .anyMatch(id -> directory.findDeviceIndex(id) == DeviceIdTable.NOT_FOUND)) {
                     unenrolledLines.add(row.lineNumber());
                 }
-                String existingId = idsByContent.get(getContent(createRestriction("", request)));
-                if (existingId != null) {
-                    restrictionIds.add(existingId);
-                }
-                if (existingId == null && seenRequests.add(request)) {
+                if (seenRequests.add(request) && !skipIfInForce(request, existing)) {
                     newRequests.add(request);
                 } else {
                     unchangedCount++;
@@ -147,34 +151,82 @@ public final class ExemptionImporter {
             }
         }
 
-        void commitFile() throws IOException {
+        private boolean skipIfInForce(ExemptionRequest request, ExistingExemptions existing) {
+            Optional<ExistingExemptions.Match> match = existing.findMatch(getContent(request));
+            if (match.isPresent()) {
+                restrictionIds.add(match.get().restrictionId());
+                skippedRowRegions.addAll(match.get().regions());
+                if (!match.get().isConfirmed()) {
+                    unconfirmedRequests.add(request);
+                }
+            }
+            return match.isPresent();
+        }
+
+        void commitFile(List<ConcurrentSpellingCheck> spellingChecks) throws IOException {
             runner.recordAction(
                     options.principal(),
                     "import_exemptions",
                     ImmutableMap.of("file_name", options.fileName(), "new_count", newRequests.size()));
+            List<String> pendingRegions;
+            Optional<String> conflict;
             try {
-                for (List<ExemptionRequest> requests : Lists.partition(newRequests, ROWS_PER_PROGRESS_REPORT)) {
-                    restrictionIds.addAll(requests.stream()
-                            .gather(Gatherers.mapConcurrent(MAX_IN_FLIGHT_COUNT, this::commitRow))
-                            .toList());
-                    committedCount += requests.size();
-                    sendReport(null, null, List.of());
+                commitNewRows();
+                conflict = newRequests.isEmpty()
+                        ? Optional.empty()
+                        : ConcurrentSpellingCheck.findConflict(spellingChecks, replica);
+                pendingRegions = awaitDelivery();
+                if (pendingRegions.isEmpty() && !unconfirmedRequests.isEmpty()) {
+                    reclassifyUnconfirmedRows();
+                    commitNewRows();
+                    pendingRegions = awaitDelivery();
                 }
             } catch (ProblemException e) {
-                sendReport(
-                        Outcome.UNKNOWN,
-                        "The import is incomplete (" + e.getProblem().title() + "). Import the same file again.",
-                        List.of());
+                reportIncompleteImport(e.getProblem().title());
+                return;
+            } catch (LogUnavailableException e) {
+                reportIncompleteImport(e.getMessage());
                 return;
             }
-            List<String> pendingRegions = awaitDelivery();
-            if (pendingRegions.isEmpty()) {
+            if (conflict.isPresent()) {
+                sendReport(Outcome.UNKNOWN, conflict.get(), pendingRegions);
+            } else if (pendingRegions.isEmpty()) {
                 sendReport(Outcome.ACKNOWLEDGED, null, pendingRegions);
             } else {
                 sendReport(
                         Outcome.PENDING,
                         "Committed at the center. Delivery to the pending regions continues.",
                         pendingRegions);
+            }
+        }
+
+        private void reportIncompleteImport(@Nullable String cause) throws IOException {
+            sendReport(
+                    Outcome.UNKNOWN,
+                    "The import is incomplete (" + cause + "). Import the same file again.",
+                    List.of());
+        }
+
+        /** The regions that were cut off have answered since, and may have reported removals. */
+        private void reclassifyUnconfirmedRows() {
+            List<ExemptionRequest> requests = List.copyOf(unconfirmedRequests);
+            ExistingExemptions existing = findExistingExemptions(requests);
+            for (ExemptionRequest request : requests) {
+                if (!skipIfInForce(request, existing)) {
+                    newRequests.add(request);
+                    unchangedCount--;
+                }
+            }
+        }
+
+        private void commitNewRows() throws IOException {
+            for (List<ExemptionRequest> requests : Lists.partition(
+                    newRequests.subList(committedCount, newRequests.size()), ROWS_PER_PROGRESS_REPORT)) {
+                restrictionIds.addAll(requests.stream()
+                        .gather(Gatherers.mapConcurrent(MAX_IN_FLIGHT_COUNT, this::commitRow))
+                        .toList());
+                committedCount += requests.size();
+                sendReport(null, null, List.of());
             }
         }
 
@@ -189,7 +241,7 @@ public final class ExemptionImporter {
         /** Waits for as long as the regions keep confirming changes, and returns those that lack an exemption of the file. */
         private List<String> awaitDelivery() throws IOException {
             long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
-            List<String> regions = findPendingRegions();
+            List<String> regions = findPendingRegions(lastSequence);
             Function<CenterState, Integer> countPending =
                     state -> state.getOutbox().countItems(regions, lastSequence);
             Duration stallDuration = Duration.ZERO;
@@ -205,14 +257,17 @@ public final class ExemptionImporter {
                         : stallDuration.plus(DELIVERY_PROGRESS_INTERVAL);
                 sendReport(null, "The regions have yet to confirm " + pendingCount + " changes", regions);
             }
-            return findPendingRegions();
+            return findPendingRegions(lastSequence);
         }
 
-        private List<String> findPendingRegions() {
+        private List<String> findPendingRegions(long lastSequence) {
             SetMultimap<String, String> pending =
                     replica.readState(state -> state.getOutbox().findPendingRestrictions());
-            return restrictionIds.stream()
-                    .flatMap(id -> pending.get(id).stream())
+            return Stream.concat(
+                            restrictionIds.stream().flatMap(id -> pending.get(id).stream()),
+                            skippedRowRegions.stream()
+                                    .filter(region -> replica.readState(state ->
+                                            state.getOutbox().computeBacklog(List.of(region), lastSequence) > 0)))
                     .distinct()
                     .sorted()
                     .toList();
@@ -241,10 +296,14 @@ public final class ExemptionImporter {
                 .build();
     }
 
-    private static Restriction getContent(Restriction restriction) {
-        return restriction.toBuilder()
-                .clearRestrictionId()
-                .clearAcceptsUnenrolled()
-                .build();
+    private ExistingExemptions findExistingExemptions(List<ExemptionRequest> requests) {
+        return new ExistingExemptions(
+                replica,
+                links,
+                requests.stream().map(ExemptionImporter::getContent).collect(Collectors.toSet()));
+    }
+
+    private static Restriction getContent(ExemptionRequest request) {
+        return ExistingExemptions.getContent(createRestriction("", request));
     }
 }

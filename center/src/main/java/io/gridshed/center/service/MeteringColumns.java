@@ -8,6 +8,7 @@ import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.util.stream.Stream;
 
 /** The optional columns of a device file that describe the meter. An empty value selects the default. */
 final class MeteringColumns {
@@ -41,6 +42,18 @@ final class MeteringColumns {
         if ((minimumKw.isPresent() && !minimumKw.isEmpty()) || (maximumKw.isPresent() && !maximumKw.isEmpty())) {
             device.setIsMeterRangeKnown(true);
         }
+    }
+
+    /** Streams the limits of {@code device} whose columns the file lacks, each as NAME=VALUE. */
+    Stream<String> streamRetainedLimits(DeviceRecord device) {
+        Stream.Builder<String> limits = Stream.builder();
+        if (!minimumKw.isPresent() && device.getMeterExportLimitWatts() != 0) {
+            limits.add("meter_min_kw=" + device.getMeterExportLimitWatts() / -1e3);
+        }
+        if (!maximumKw.isPresent() && device.getMeterImportLimitWatts() != 0) {
+            limits.add("meter_max_kw=" + device.getMeterImportLimitWatts() / 1e3);
+        }
+        return limits.build();
     }
 
     private MeteringKind parseKind() {

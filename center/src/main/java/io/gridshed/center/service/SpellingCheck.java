@@ -6,10 +6,10 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.DeviceRecord;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.gridshed.core.region.proto.Restriction;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -30,28 +30,48 @@ final class SpellingCheck {
     private final CsvReader reader;
     private final String columnName;
     private final Function<DeviceRecord, String> getEnrolledId;
+    private final Function<Restriction, List<String>> getExemptIds;
     /** The first occurrence of each identifier. */
     private final List<IdOccurrences> pages = new ArrayList<>();
 
     private final Long2IntOpenHashMap indexByFoldedHash = new Long2IntOpenHashMap();
     private final BitSet enrolledIndexes = new BitSet();
-    private final Map<Integer, String> enrolledSpellingByIndex = new TreeMap<>();
+    /** The identifiers that a removed device or an exemption has. */
+    private final BitSet unenrolledIndexes = new BitSet();
+
+    private final BitSet scientificIndexes = new BitSet();
+    private final Map<Integer, OtherSpelling> otherSpellingByIndex = new TreeMap<>();
+
+    private record OtherSpelling(String id, boolean isEnrolled, String source) {}
 
     /** The identifiers of consecutive rows, which any thread can prepare for {@link #addIds}. */
     static final class Batch {
         private final IdOccurrences ids = new IdOccurrences();
         private final LongArrayList foldedHashes = new LongArrayList();
+        private final BitSet scientificPositions = new BitSet();
 
         /** Ignores an empty identifier. */
         void addId(String id, long lineNumber) {
             if (!id.isEmpty()) {
+                if (Spellings.isInScientificNotation(id)) {
+                    scientificPositions.set(ids.getCount());
+                }
                 ids.addId(id, lineNumber);
-                foldedHashes.add(computeFoldedHash(id));
+                foldedHashes.add(Spellings.computeFoldedHash(id));
             }
         }
     }
 
     SpellingCheck(CsvReader reader, String columnName, Function<DeviceRecord, String> getEnrolledId) {
+        this(reader, columnName, getEnrolledId, _ -> List.of());
+    }
+
+    SpellingCheck(
+            CsvReader reader,
+            String columnName,
+            Function<DeviceRecord, String> getEnrolledId,
+            Function<Restriction, List<String>> getExemptIds) {
+        this.getExemptIds = getExemptIds;
         this.reader = reader;
         this.columnName = columnName;
         this.getEnrolledId = getEnrolledId;
@@ -83,6 +103,9 @@ final class SpellingCheck {
                     pages.add(new IdOccurrences());
                 }
                 pages.getLast().copyId(ids, position);
+                if (batch.scientificPositions.get(position)) {
+                    scientificIndexes.set(idCount);
+                }
             } else if (earlierIndex == DeviceIdTable.NOT_FOUND
                     || isUnique
                     || !getPage(earlierIndex).hasSameId(earlierIndex % PAGE_SIZE, ids, position)) {
@@ -104,7 +127,11 @@ final class SpellingCheck {
         return getId(earlierIndex).equals(id)
                 ? describeRepetition(id, getLineNumber(earlierIndex))
                 : "%s='%s' is spelled '%s' in an earlier row, on line %d; use one spelling, the registry's if it has one"
-                        .formatted(columnName, id, getId(earlierIndex), getLineNumber(earlierIndex));
+                        .formatted(
+                                columnName,
+                                Spellings.escapeInvisible(id),
+                                Spellings.escapeInvisible(getId(earlierIndex)),
+                                getLineNumber(earlierIndex));
     }
 
     private IdOccurrences getPage(int index) {
@@ -119,57 +146,93 @@ final class SpellingCheck {
         return getPage(index).getLineNumber(index % PAGE_SIZE);
     }
 
-    /** Throws if the file has another spelling of {@code exemptId}. */
-    void checkExemptId(String exemptId) {
-        int index = findIndex(exemptId);
-        if (index != DeviceIdTable.NOT_FOUND && !getId(index).equals(exemptId)) {
-            throw createError(index, exemptId, "an exemption");
+    /** Throws if the file has another spelling of an identifier of {@code restriction}. */
+    void checkRestriction(Restriction restriction) {
+        for (String exemptId : getExemptIds.apply(restriction)) {
+            int index = findIndex(exemptId);
+            if (index != DeviceIdTable.NOT_FOUND && !getId(index).equals(exemptId)) {
+                throw createError(index, exemptId, "an exemption");
+            }
         }
     }
 
-    /** Throws if an added identifier is not in {@code directory}, but another spelling of it is. */
-    static void checkDirectory(DeviceDirectory directory, List<SpellingCheck> checks) {
+    /** Makes {@link #checkDirectory} treat the identifiers of {@code restriction} as it does those of a removed device. */
+    void compareRestriction(Restriction restriction) {
+        getExemptIds.apply(restriction).forEach(id -> compareId(id, /* isEnrolled= */ false, "an exemption"));
+    }
+
+    /**
+     * Throws if an added identifier is not in {@code directory}, but another spelling of it is.
+     *
+     * @param includesRemoved whether removed devices count. A device file may correct their spellings.
+     */
+    static void checkDirectory(DeviceDirectory directory, List<SpellingCheck> checks, boolean includesRemoved) {
         List<SpellingCheck> nonEmptyChecks =
                 checks.stream().filter(check -> !check.pages.isEmpty()).toList();
         for (int index = 0; !nonEmptyChecks.isEmpty() && index < directory.getDeviceCount(); index++) {
-            if (!directory.getFinalRegion(index).isEmpty()) {
+            boolean isEnrolled = !directory.getFinalRegion(index).isEmpty();
+            if (isEnrolled || includesRemoved) {
                 DeviceRecord device = directory.getRecord(index);
-                nonEmptyChecks.forEach(check -> check.compareDevice(device));
+                String source = isEnrolled ? "the registry" : "the record of a removed device";
+                nonEmptyChecks.forEach(check -> check.compareId(check.getEnrolledId.apply(device), isEnrolled, source));
             }
         }
-        nonEmptyChecks.forEach(SpellingCheck::checkEnrolledSpellings);
+        nonEmptyChecks.forEach(SpellingCheck::checkKnownSpellings);
     }
 
-    private void compareDevice(DeviceRecord device) {
-        String enrolledId = getEnrolledId.apply(device);
-        int index = findIndex(enrolledId);
-        if (index == DeviceIdTable.NOT_FOUND || enrolledIndexes.get(index)) {
-            return;
-        }
-        if (getId(index).equals(enrolledId)) {
-            enrolledIndexes.set(index);
-        } else {
-            enrolledSpellingByIndex.put(index, enrolledId);
-        }
-    }
-
-    private void checkEnrolledSpellings() {
-        enrolledSpellingByIndex.forEach((index, spelling) -> {
-            if (!enrolledIndexes.get(index)) {
-                throw createError(index, spelling, "the registry");
+    /** Call it after {@link #checkDirectory}. The result does not refer to this object, and takes 8 bytes per identifier. */
+    ConcurrentSpellingCheck createConcurrentCheck() {
+        var foldedHashes = new LongArrayList(indexByFoldedHash.size());
+        Long2IntMaps.fastForEach(indexByFoldedHash, entry -> {
+            if (!otherSpellingByIndex.containsKey(entry.getIntValue())) {
+                foldedHashes.add(entry.getLongKey());
             }
         });
+        return new ConcurrentSpellingCheck(columnName, getEnrolledId, getExemptIds, foldedHashes.toLongArray());
+    }
+
+    private void compareId(String knownId, boolean isEnrolled, String source) {
+        int index = findIndex(knownId);
+        if (index == DeviceIdTable.NOT_FOUND) {
+            return;
+        }
+        if (getId(index).equals(knownId)) {
+            (isEnrolled ? enrolledIndexes : unenrolledIndexes).set(index);
+        } else if (isEnrolled || !otherSpellingByIndex.containsKey(index)) {
+            otherSpellingByIndex.put(index, new OtherSpelling(knownId, isEnrolled, source));
+        }
+    }
+
+    /** An identifier passes if it is enrolled itself, or is known and has no other spelling that is enrolled. */
+    private void checkKnownSpellings() {
+        otherSpellingByIndex.forEach((index, other) -> {
+            if (!enrolledIndexes.get(index) && (other.isEnrolled() || !unenrolledIndexes.get(index))) {
+                throw createError(index, other.id(), other.source());
+            }
+        });
+        scientificIndexes.andNot(enrolledIndexes);
+        int index = scientificIndexes.nextSetBit(0);
+        if (index >= 0) {
+            throw reader.createError(
+                    getLineNumber(index),
+                    "%s='%s' is a number in scientific notation, which has lost digits; export the column as text"
+                            .formatted(columnName, getId(index)));
+        }
     }
 
     private int findIndex(String id) {
-        return id.isEmpty() ? DeviceIdTable.NOT_FOUND : indexByFoldedHash.get(computeFoldedHash(id));
+        return id.isEmpty() ? DeviceIdTable.NOT_FOUND : indexByFoldedHash.get(Spellings.computeFoldedHash(id));
     }
 
     private InvalidInputException createError(int index, String spelling, String source) {
         return reader.createError(
                 getLineNumber(index),
                 "%s='%s' is spelled '%s' in %s; use that spelling"
-                        .formatted(columnName, getId(index), spelling, source));
+                        .formatted(
+                                columnName,
+                                Spellings.escapeInvisible(getId(index)),
+                                Spellings.escapeInvisible(spelling),
+                                source));
     }
 
     /** ASCII text is in every Unicode normal form, and this test is several times faster than a normalizer. */
@@ -179,36 +242,5 @@ final class SpellingCheck {
             bits |= text.charAt(index);
         }
         return bits <= Ascii.MAX;
-    }
-
-    /**
-     * Ignores letter case, Unicode compatibility forms, the leading zeros that a spreadsheet drops, and spaces, hyphens
-     * and underscores. A separator between two digits counts, so that 1-23 and 12-3 stay distinct.
-     */
-    private static long computeFoldedHash(String id) {
-        boolean isAscii = isAscii(id);
-        String text = isAscii ? id : Normalizer.normalize(id, Normalizer.Form.NFKC);
-        long hash = 0;
-        boolean followsDigit = false;
-        boolean followsSeparator = false;
-        for (int index = 0; index < text.length(); index++) {
-            char character = text.charAt(index);
-            if (character == ' '
-                    || character == '_'
-                    || (isAscii ? character == '-' : Character.getType(character) == Character.DASH_PUNCTUATION)) {
-                followsSeparator = true;
-                continue;
-            }
-            boolean isDigit = Character.isDigit(character);
-            if (isDigit && followsDigit && followsSeparator) {
-                hash = HashCommon.murmurHash3(hash + '-');
-            }
-            if (hash != 0 || character != '0') {
-                hash = HashCommon.murmurHash3(hash + Character.toLowerCase(character));
-            }
-            followsDigit = isDigit;
-            followsSeparator = false;
-        }
-        return hash;
     }
 }

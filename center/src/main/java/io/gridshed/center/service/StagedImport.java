@@ -40,6 +40,7 @@ final class StagedImport implements Closeable {
     private final Set<String> releasingRegions = new TreeSet<>();
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
+    private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
 
     record Batch(DeviceBatch content, int deviceCount) {}
 
@@ -78,7 +79,7 @@ final class StagedImport implements Closeable {
         if (getRowCount() == 0) {
             throw reader.createError("no device follows the header");
         }
-        identifiers.checkRegistry(restrictions);
+        concurrentChecks = identifiers.checkRegistry(restrictions);
         for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
@@ -105,6 +106,10 @@ final class StagedImport implements Closeable {
 
     List<String> getIgnoredColumns() {
         return ignoredColumns;
+    }
+
+    List<ConcurrentSpellingCheck> getConcurrentChecks() {
+        return concurrentChecks;
     }
 
     Set<String> getReleasingRegions() {

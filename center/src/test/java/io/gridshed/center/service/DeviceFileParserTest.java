@@ -60,6 +60,7 @@ class DeviceFileParserTest {
                 "d2,north,water_heater,1,,100, # comfort_min='100' must be from 0 to 65 degrees Celsius",
                 "d2,north,battery,1,,0.2, # comfort_min='0.2' is probably a fraction; write it in percent, as 20",
                 "d2,north,ev_charger,1,,0.8, # comfort_min='0.8' is probably a fraction; write it in percent, as 80",
+                "d2,north,battery,1,,1.04, # comfort_min='1.04' is probably a fraction",
                 "D-1,north,battery,1,,, # device_id='D-1' is spelled 'd1' in an earlier row",
                 "d2,north,thermostat,1,,26,20 # comfort_max=20.0 must be above comfort_min=26.0",
                 "d2,north,battery,1,ELM,, # feeder='ELM' is spelled 'Elm' in an earlier row",
@@ -86,6 +87,11 @@ class DeviceFileParserTest {
                 "Max Temp # 28 # line 1: the column 'Max Temp' would be ignored; rename it to comfort_max",
                 "Meter Min (W) # -8000 # line 1: the column 'Meter Min (W)' would be ignored; rename it to meter_min_kw",
                 "Medical Baseline # Y # line 2: Medical Baseline='Y' would be dropped",
+                "Life Sustaining Equipment # Y # line 2: Life Sustaining Equipment='Y' would be dropped",
+                "MBL # Y # line 2: MBL='Y' would be dropped",
+                "Critical Load # Y # line 2: Critical Load='Y' would be dropped",
+                "Oxygen # yes # line 2: Oxygen='yes' would be dropped",
+                "Status,Status # Active,Moved Out # line 2: Status='Moved Out' would be dropped",
                 "Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"
             })
     void refusesAnExtraColumnThatMayHoldAProtection(String column, String value, String expectedMessage) {
@@ -122,8 +128,9 @@ class DeviceFileParserTest {
 
     @Test
     void acceptsExtraColumnsThatHoldNoProtection() throws IOException {
-        assertThat(parseFile("device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status\n"
-                        + "d1,north,thermostat,3,h1,77,attic,No,Active"))
+        assertThat(parseFile(
+                        "device_id,region,device_type,rated_kw,home_id,Account,Notes,Medical Status,Status,Critical Peak,Assembly\n"
+                                + "d1,north,thermostat,3,h1,77,attic,No,Active,Y,Y"))
                 .hasSize(1);
     }
 

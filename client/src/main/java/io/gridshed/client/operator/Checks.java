@@ -18,11 +18,13 @@ public final class Checks {
 
     public static final int MAX_ID_BYTES = 64;
 
+    /** Every time in a request is before this. */
+    public static final Instant MAX_TIME = Instant.parse("2099-01-01T00:00:00Z");
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:@-]{0,63}");
     private static final Pattern IDEMPOTENCY_KEY = Pattern.compile("[!-~]{1,128}");
     private static final int MAX_TEXT_LENGTH = 500;
     private static final Instant MIN_TIME = Instant.parse("2000-01-01T00:00:00Z");
-    private static final Instant MAX_TIME = Instant.parse("2099-01-01T00:00:00Z");
 
     private Checks() {}
 
@@ -88,10 +90,10 @@ public final class Checks {
 
     /** Like {@link #normalizeIds}, for the names of homes, substations and feeders. */
     static List<String> normalizeNames(String field, @Nullable List<String> names) {
-        return normalizeIds(field, names).stream()
-                .map(Checks::normalizeName)
-                .distinct()
-                .toList();
+        // Normalization can lengthen a name, so the limit is checked again.
+        return normalizeIds(
+                field,
+                normalizeIds(field, names).stream().map(Checks::normalizeName).toList());
     }
 
     private static String formatNumber(double value) {

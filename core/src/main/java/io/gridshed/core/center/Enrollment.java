@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
@@ -41,6 +42,12 @@ import org.roaringbitmap.RoaringBitmap;
  * enrollment.
  */
 final class Enrollment {
+    /** The fields whose unit or meaning depends on the device's type. */
+    private static final ImmutableSet<Integer> LIMIT_FIELD_NUMBERS = ImmutableSet.of(
+            DeviceRecord.COMFORT_MINIMUM_TENTHS_FIELD_NUMBER,
+            DeviceRecord.COMFORT_MAXIMUM_TENTHS_FIELD_NUMBER,
+            DeviceRecord.METER_EXPORT_LIMIT_WATTS_FIELD_NUMBER,
+            DeviceRecord.METER_IMPORT_LIMIT_WATTS_FIELD_NUMBER);
 
     private final DeviceDirectory directory;
     private final CellTable cells;
@@ -94,7 +101,9 @@ final class Enrollment {
             String finalRegion = directory.getFinalRegion(index);
             DeviceRecord earlier = directory.getRecord(index);
             DeviceRecord merged = retainFields(device, earlier, batch.getRetainedFieldsList());
-            if ((!finalRegion.isEmpty() && !finalRegion.equals(region)) || hasEmptyComfortRange(merged)) {
+            if ((!finalRegion.isEmpty() && !finalRegion.equals(region))
+                    || hasEmptyComfortRange(merged)
+                    || (entryVersion.getAsInt() >= 4 && retainsLimitOfOtherType(earlier, merged, batch))) {
                 skippedIds.add(device.getDeviceId());
                 continue;
             }
@@ -118,7 +127,7 @@ final class Enrollment {
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
-                        "During the import, another request gave these devices another region or a conflicting comfort limit: "
+                        "During the import, another request gave these devices another region or a conflicting limit: "
                                 + Decisions.listIds(skippedIds));
     }
 
@@ -366,6 +375,14 @@ final class Enrollment {
             merged.setField(field, enrolled.getField(field));
         }
         return merged.build();
+    }
+
+    private static boolean retainsLimitOfOtherType(DeviceRecord earlier, DeviceRecord merged, DeviceBatch batch) {
+        return earlier.getDeviceType() != merged.getDeviceType()
+                && batch.getRetainedFieldsList().stream()
+                        .filter(LIMIT_FIELD_NUMBERS::contains)
+                        .map(DeviceRecord.getDescriptor()::findFieldByNumber)
+                        .anyMatch(merged::hasField);
     }
 
     private static boolean hasEmptyComfortRange(DeviceRecord device) {

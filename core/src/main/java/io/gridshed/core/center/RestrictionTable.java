@@ -58,6 +58,11 @@ public final class RestrictionTable {
         return coverage.listRecords();
     }
 
+    /** Returns the regions that hold, or held last, a device that the restriction covers. */
+    public Set<String> findCoveredRegions(String restrictionId) {
+        return findRegions(coverage.findCoveredDevices(restrictionId));
+    }
+
     Decision addRestriction(String requestId, RestrictionRecord.Builder record) {
         Restriction restriction = record.getRestriction();
         Optional<Decision> refusal = checkRestriction(restriction, record.getCreatedMillis());

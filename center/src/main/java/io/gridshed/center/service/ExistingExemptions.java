@@ -1,0 +1,109 @@
+package io.gridshed.center.service;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLink;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.region.proto.RegionStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Finds the exemptions that rows of a medical list repeat. The center's record proves nothing by itself: a region may have
+ * removed the exemption at its own API, and that removal would erase it when it is merged.
+ */
+final class ExistingExemptions {
+    /** A region's status is fetched every second, and its actions are then merged. */
+    private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final CenterReplica replica;
+    private final RegionLinks links;
+
+    /** The regions whose local actions up to the creation of this object are all merged. */
+    private final Set<String> mergedRegions;
+
+    private final Map<Restriction, RestrictionRecord> newestRecordByContent = new HashMap<>();
+    private final SetMultimap<String, String> pendingRegionsById;
+
+    /**
+     * @param regions those that hold a device of the exemption
+     * @param isConfirmed false if a region has yet to confirm it and is cut off
+     */
+    record Match(String restrictionId, Set<String> regions, boolean isConfirmed) {}
+
+    /** @param contents of the rows, as {@link #getContent} returns them */
+    ExistingExemptions(CenterReplica replica, RegionLinks links, Set<Restriction> contents) {
+        this.replica = replica;
+        this.links = links;
+        mergedRegions = awaitLocalActions();
+        ExemptionService.streamRecordsInForce(replica)
+                .filter(record -> contents.contains(getContent(record.getRestriction())))
+                .forEach(record -> newestRecordByContent.put(getContent(record.getRestriction()), record));
+        pendingRegionsById = replica.readState(state -> state.getOutbox().findPendingRestrictions());
+    }
+
+    static Restriction getContent(Restriction restriction) {
+        return restriction.toBuilder()
+                .clearRestrictionId()
+                .clearAcceptsUnenrolled()
+                .build();
+    }
+
+    /** Returns an exemption with {@code content} that no region can have removed without the center's knowledge. */
+    Optional<Match> findMatch(Restriction content) {
+        RestrictionRecord record = newestRecordByContent.get(content);
+        if (record == null) {
+            return Optional.empty();
+        }
+        String restrictionId = record.getRestriction().getRestrictionId();
+        // A removal may have been merged since the record was read.
+        return replica.readState(state -> state.getRestrictions()
+                        .findRestriction(restrictionId)
+                        .filter(current -> !current.getIsRemoved()
+                                && getContent(current.getRestriction()).equals(content))
+                        .map(_ -> state.getRestrictions().findCoveredRegions(restrictionId)))
+                .filter(regions -> regions.stream()
+                        .allMatch(region -> mergedRegions.contains(region) || isUndelivered(record, region)))
+                .map(regions -> new Match(restrictionId, regions, mergedRegions.containsAll(regions)));
+    }
+
+    /** Keeps the repetitions of an import during one partition from adding a copy each. */
+    private boolean isUndelivered(RestrictionRecord record, String region) {
+        return pendingRegionsById.containsEntry(record.getRestriction().getRestrictionId(), region)
+                && links.getLink(region)
+                        .getLastContact()
+                        .filter(contact -> contact.timeMillis() >= record.getCreatedMillis())
+                        .isEmpty();
+    }
+
+    private Set<String> awaitLocalActions() {
+        Map<String, RegionStatus> statuses = links.callRegions(
+                        links.listLinks().stream().map(RegionLink::getRegion).toList(), RegionLink::queryStatus)
+                .byRegion();
+        statuses.entrySet()
+                .removeIf(entry -> !entry.getValue()
+                        .getCellId()
+                        .equals(getCell(entry.getKey()).getCellId()));
+        Function<CenterState, Set<String>> findMergedRegions = state -> Set.copyOf(Maps.filterEntries(
+                        statuses,
+                        entry -> state.getCells().getCell(entry.getKey()).getLocalActionSequence()
+                                >= entry.getValue().getLastLocalActionSequence())
+                .keySet());
+        replica.awaitCondition(
+                MERGE_TIMEOUT, state -> findMergedRegions.apply(state).size() == statuses.size());
+        return replica.readState(findMergedRegions);
+    }
+
+    private CellRecord getCell(String region) {
+        return replica.readState(state -> state.getCells().getCell(region));
+    }
+}

@@ -1,0 +1,137 @@
+package io.gridshed.center;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.ExemptionImporter;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.ImportReport;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.server.task.TaskRunner;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The center's services and reconciler on an in-memory log, connected by RPC to the state machines of two regions. */
+final class RegistryCluster implements Closeable {
+    static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+    static final String DEVICE_HEADER = "device_id,region,device_type,rated_kw,home_id\n";
+
+    private static final List<String> REGIONS = List.of("north", "south");
+
+    final StateMachineRegion north = new StateMachineRegion();
+    final StateMachineRegion south = new StateMachineRegion();
+    final CenterReplica replica;
+    final CenterServices services;
+    /** The same state, with timeouts for requests that are expected to stay pending. */
+    final CenterServices shortTimeoutServices;
+
+    private final Closer closer = Closer.create();
+    private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
+    private final InMemoryLog log = new InMemoryLog(stateMachine);
+    private final NodeContext context;
+
+    RegistryCluster(Path dataDirectory) throws IOException {
+        ClusterDirectory directory = ClusterDirectory.locateCluster(dataDirectory);
+        ClusterConfig config = new ClusterLayout(REGIONS, ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts();
+        ClusterInitializer.initializeCluster(directory, config);
+        closer.register(
+                RpcServer.startServer(config.getNode("north-1"), directory.getSecrets(), List.of(north))::close);
+        closer.register(
+                RpcServer.startServer(config.getNode("south-1"), directory.getSecrets(), List.of(south))::close);
+        context = NodeContext.openContext(directory, "center-1");
+        closer.register(context::close);
+        replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), REGIONS);
+        closer.register(Reconciler.startReconciler(
+                new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
+                replica,
+                new RegionLinks(context, Duration.ofSeconds(10)),
+                LONG_TIMEOUT)::close);
+        services = createServices(replica, LONG_TIMEOUT);
+        shortTimeoutServices = createServices(replica, Duration.ofMillis(100));
+    }
+
+    /** Returns the services of a second node, whose first append is delayed until {@code concurrentRequest} has run. */
+    CenterServices createDelayedNode(Callable<?> concurrentRequest) {
+        var isFirstAppend = new AtomicBoolean(true);
+        ReplicatedLog delayedLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+            if (method.getName().equals("appendEntry") && isFirstAppend.getAndSet(false)) {
+                concurrentRequest.call();
+            }
+            return method.invoke(log, arguments);
+        });
+        return createServices(
+                CenterReplica.createReplica(stateMachine, delayedLog, context.timeSource(), REGIONS), LONG_TIMEOUT);
+    }
+
+    private CenterServices createServices(CenterReplica node, Duration timeout) {
+        return CenterServices.createServices(
+                context,
+                new CenterSettings(timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8)),
+                node,
+                new RegionLinks(context, timeout));
+    }
+
+    static ImportReport importDevices(CenterServices center, String file) throws IOException {
+        List<ImportReport> reports = new ArrayList<>();
+        center.importer()
+                .importDevices(
+                        "admin", "devices.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), false, reports::add);
+        return reports.getLast();
+    }
+
+    static ExemptionImportReport importExemptions(CenterServices center, String file) throws IOException {
+        var output = new ByteArrayOutputStream();
+        center.exemptionImporter()
+                .importExemptions(
+                        new ExemptionImporter.Options("admin", "medical.csv", null, false),
+                        new ByteArrayInputStream(file.getBytes(UTF_8)),
+                        output);
+        return Mappers.JSON.readValue(output.toString(UTF_8).lines().toList().getLast(), ExemptionImportReport.class);
+    }
+
+    static Caller createCaller() {
+        return new Caller("admin", UUID.randomUUID().toString());
+    }
+
+    /** Waits until the center has merged every local action, and the regions have confirmed every change. */
+    void awaitConvergence() {
+        await().atMost(LONG_TIMEOUT)
+                .until(() -> replica.readState(state ->
+                        state.getCells().getCell("north").getLocalActionSequence() == north.state.getLastAuditSequence()
+                                && state.getOutbox().countItems(REGIONS, Long.MAX_VALUE) == 0));
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}

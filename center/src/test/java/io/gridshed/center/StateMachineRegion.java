@@ -1,0 +1,81 @@
+package io.gridshed.center;
+
+import static io.gridshed.server.rpc.RpcResponses.sendResponse;
+
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.server.region.proto.GetRegionStatusRequest;
+import io.gridshed.server.region.proto.ListLocalActionsRequest;
+import io.gridshed.server.region.proto.ListLocalActionsResponse;
+import io.gridshed.server.region.proto.RegionControlServiceGrpc;
+import io.gridshed.server.region.proto.RegionStatus;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The registry calls of a region's RPC service, on a real state machine without a log or devices. */
+final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
+    final RegionStateMachine state = new RegionStateMachine();
+    volatile boolean isReachable = true;
+
+    StateMachineRegion() {
+        applyEntry(entry -> entry.setInitializeCellId("cell"));
+    }
+
+    @Override
+    public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
+        answerCall(
+                observer,
+                () -> RegionStatus.newBuilder()
+                        .setCellId(state.getHeader().getCellId())
+                        .setEpoch(state.getEpoch())
+                        .setAppliedIndex(state.getAppliedIndex())
+                        .setLastCenterSequence(state.getHeader().getLastCenterSequence())
+                        .setLastLocalActionSequence(state.getLastAuditSequence())
+                        .build());
+    }
+
+    @Override
+    public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
+        answerCall(observer, () -> applyEntry(entry -> entry.setRegistryChange(change)));
+    }
+
+    @Override
+    public void listLocalActions(ListLocalActionsRequest request, StreamObserver<ListLocalActionsResponse> observer) {
+        answerCall(
+                observer,
+                () -> ListLocalActionsResponse.newBuilder()
+                        .setCellId("cell")
+                        .addAllRecords(state.getAuditRecords(request.getAfterSequence(), 12))
+                        .build());
+    }
+
+    void applyLocalAction(LocalAction.Builder action) {
+        applyEntry(entry -> entry.setLocalAction(
+                action.setRequestId(UUID.randomUUID().toString()).setPrincipal("operator")));
+    }
+
+    synchronized boolean isExempt(String deviceId) {
+        return state.getExemptDevices().contains(state.getRegistry().findDeviceIndex(deviceId));
+    }
+
+    private synchronized ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(System.currentTimeMillis());
+        setContent.accept(entry);
+        return state.applyEntry(state.getAppliedIndex() + 1, entry.build());
+    }
+
+    private <T> void answerCall(StreamObserver<T> observer, Supplier<T> response) {
+        sendResponse(observer, () -> {
+            if (!isReachable) {
+                throw Status.UNAVAILABLE.asRuntimeException();
+            }
+            return response.get();
+        });
+    }
+}
