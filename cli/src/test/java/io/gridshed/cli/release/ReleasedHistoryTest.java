@@ -50,7 +50,7 @@ class ReleasedHistoryTest {
     private record Replica(StateMachine stateMachine, Message upgradeEntry, Supplier<List<Message>> state) {}
 
     @ParameterizedTest
-    @ValueSource(strings = {"39bdb798", "f594c82f"})
+    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f"})
     void reachesOneStateFromEverySnapshotOfTheRelease(String release) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + "-histories.zip"))) {
             List<Path> histories = MoreFiles.listFiles(archive.getPath("/"));

@@ -308,7 +308,9 @@ public final class CenterState {
         outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
         // After the rebuild, because a restored cell releases the devices that have left only then.
         enrollment.sendAllRedirects(region, requestId);
-        events.recordLostCell(region);
+        if (entryVersion > 1) {
+            events.recordLostCell(region);
+        }
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
     }

@@ -102,11 +102,13 @@ public final class RestrictionTable {
                     .addAllHomeIds(IdLists.subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
             coverage.putRecord(merged.build());
         }
-        coverage.retainDevices(
-                restrictionId,
-                RoaringBitmap.or(
-                        directory.findDevices(homeDeviceIds),
-                        findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
+        if (entryVersion.getAsInt() > 1) {
+            coverage.retainDevices(
+                    restrictionId,
+                    RoaringBitmap.or(
+                            directory.findDevices(homeDeviceIds),
+                            findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
+        }
         RoaringBitmap devices = entryVersion.getAsInt() > 1
                 ? coverage.findCoveredDevices(restrictionId)
                 : directory.findDevices(restriction.getDeviceIdsList());

@@ -326,6 +326,7 @@ public final class RegionStateMachine implements RegionState {
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
+        Version4Migration.migrateState(data, entry.getFormatVersion());
         var context = new EntryContext(
                 getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()), entry.getFormatVersion());
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.region.proto.LocalAction;
@@ -32,10 +34,56 @@ class Version1ReplayTest {
         assertThat(center.isExempt("north", "d2")).isTrue();
     }
 
+    @Test
+    void recordsNoLostRevisionAtARebuild() {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setCreateEvent(CreateEvent.newBuilder()
+                        .setEvent(EventRecord.newBuilder()
+                                .setEventId("E1")
+                                .setTargetWatts(200)
+                                .setStartMillis(center.nowMillis)
+                                .setEndMillis(center.nowMillis + 3_600_000))
+                        .putCapacityWatts("north", 300)));
+
+        center.state.applyEntry(CenterEntry.newBuilder()
+                .setFormatVersion(1)
+                .setRequest(OperatorRequest.newBuilder()
+                        .setRequestId("rebuild")
+                        .setRebuildCell(center.createCell("north", "second-cell")))
+                .build());
+
+        assertThat(center.state.getCells().getCell("north").getCellId()).isEqualTo("second-cell");
+        assertThat(center.state
+                        .getEvents()
+                        .listEvents()
+                        .getFirst()
+                        .getSharesOrThrow("north")
+                        .getLostCellRevision())
+                .isZero();
+    }
+
+    @Test
+    void retainsNoDeviceWhoseAdoptionIsUndeliveredAtARegionalHomeExemption() {
+        center.importDevices("south", "h1", "d1");
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d1").setDestinationRegion("north")));
+        center.deliverNextItem("south");
+
+        mergeRestriction(1, Restriction.newBuilder().addHomeIds("h1"));
+
+        assertThat(center.state.getRestrictions().listRestrictions())
+                .singleElement()
+                .satisfies(record -> assertThat(record.getRetainedDevices()).isEmpty());
+    }
+
     private void mergeExemption(long sequence, String deviceId) {
-        LocalAction.Builder action = LocalAction.newBuilder()
-                .setAddRestriction(
-                        Restriction.newBuilder().setRestrictionId("x1").addDeviceIds(deviceId));
+        mergeRestriction(sequence, Restriction.newBuilder().addDeviceIds(deviceId));
+    }
+
+    private void mergeRestriction(long sequence, Restriction.Builder restriction) {
+        LocalAction.Builder action = LocalAction.newBuilder().setAddRestriction(restriction.setRestrictionId("x1"));
         center.state.applyEntry(CenterEntry.newBuilder()
                 .setFormatVersion(1)
                 .setMergeLocalAction(MergeLocalAction.newBuilder()
