@@ -145,6 +145,8 @@ public final class DeviceImporter {
                         Long.MAX_VALUE);
                 return;
             }
+            // A former region judges the device's earlier readings by its meter range.
+            regions.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
             // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
             long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             boolean isDelivered = awaitDelivery(lastSequence);

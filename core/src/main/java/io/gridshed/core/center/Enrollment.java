@@ -14,6 +14,7 @@ import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
@@ -81,6 +82,7 @@ final class Enrollment {
         String region = batch.getRegion();
         var enrolled = new RoaringBitmap();
         List<TransferRecord> returning = new ArrayList<>();
+        var outdatedInFormerRegions = new RoaringBitmap();
         List<String> skippedIds = new ArrayList<>();
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
         Iterable<DeviceRecord> devices = Iterables.concat(
@@ -107,6 +109,10 @@ final class Enrollment {
                 skippedIds.add(device.getDeviceId());
                 continue;
             }
+            boolean isRemovalReplaced = finalRegion.isEmpty() && !directory.isRemoved(index);
+            if (isRemovalReplaced || !MeterRange.fromRecord(earlier).equals(MeterRange.fromRecord(merged))) {
+                outdatedInFormerRegions.add(index);
+            }
             earlierRecords.put(index, earlier);
             directory.updateAttributes(index, merged);
             switch (directory.getOwnership(index)) {
@@ -124,6 +130,9 @@ final class Enrollment {
                 "",
                 directory.findDevices(
                         Lists.transform(returning, record -> record.getDevice().getDeviceId())));
+        if (entryVersion.getAsInt() >= 4) {
+            updateReleasingAndFormerRegions(batch.getRequestId(), outdatedInFormerRegions);
+        }
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
@@ -301,6 +310,16 @@ final class Enrollment {
             }
         });
         return regions;
+    }
+
+    /** A region that has yet to confirm a device's release gets the item too, since it applies the release first. */
+    private void updateReleasingAndFormerRegions(String requestId, RoaringBitmap devices) {
+        departedDevices.forEach((region, departed) -> sendRedirects(
+                region,
+                requestId,
+                Bitmaps.filterBitmap(
+                        RoaringBitmap.and(departed, devices),
+                        index -> !directory.getFinalRegion(index).equals(region))));
     }
 
     private void sendRedirects(String region, String requestId, RoaringBitmap devices) {

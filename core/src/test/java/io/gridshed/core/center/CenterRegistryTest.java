@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
@@ -18,6 +21,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CenterRegistryTest {
     private final CenterFixture center = new CenterFixture();
@@ -68,6 +73,50 @@ class CenterRegistryTest {
         assertThat(center.isExempt("north", "d1")).isTrue();
         assertThat(center.getCell("north").getEpoch())
                 .isGreaterThan(center.getCell("west").getEpoch());
+    }
+
+    @Test
+    void redirectsADeviceThatIsEnrolledElsewhereWhileItsRemovalIsPending() {
+        center.importDevices("west", "", "d1");
+        center.deliverAllItems();
+        releaseDevice(center, "d1", "");
+
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+
+        assertThat(center.findOwners("d1")).containsExactly("north");
+        assertThat(center.getCell("west").getRegistry().getDestinationRegion(0)).isEqualTo("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsANewMeterRangeToEveryFormerRegion(boolean isLastMovePending) {
+        center.importDevices("west", "", "d1");
+        releaseDevice(center, "d1", "south");
+        center.deliverAllItems();
+        releaseDevice(center, "d1", "north");
+        if (!isLastMovePending) {
+            center.deliverAllItems();
+        }
+
+        center.applyEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRequestId("import")
+                        .setRegion("north")
+                        .addDevices(DeviceRecord.newBuilder()
+                                .setDeviceId("d1")
+                                .setIsMeterRangeKnown(true)
+                                .setMeterImportLimitWatts(24_000))));
+
+        assertThat(center.state.getOutbox().findPendingRegions("import")).contains("south", "west");
+        center.deliverAllItems();
+        assertThat(CenterFixture.REGIONS)
+                .map(region ->
+                        center.getCell(region).getRegistry().getMeterRange(0).maximumWatts())
+                .containsOnly(24_000);
+        assertThat(center.findOwners("d1")).containsExactly("north");
+        assertThat(center.getCell("south").getRegistry().getDestinationRegion(0))
+                .isEqualTo("north");
     }
 
     @Test
@@ -228,7 +277,23 @@ class CenterRegistryTest {
             assertThat(String.join("", fixture.findOwners(deviceId))).isEqualTo(directory.getFinalRegion(index));
             assertThat(fixture.findOwners(deviceId))
                     .allMatch(owner -> fixture.isExempt(owner, deviceId) == exemptions.containsKey(deviceId));
+            if (!directory.getFinalRegion(index).isEmpty()) {
+                assertThat(CenterFixture.REGIONS)
+                        .filteredOn(region -> fixture.getCellIndex(region, deviceId) != DeviceIdTable.NOT_FOUND)
+                        .map(region -> followRedirects(fixture, region, deviceId))
+                        .containsOnly(directory.getFinalRegion(index));
+            }
         }
+    }
+
+    private static String followRedirects(CenterFixture fixture, String firstRegion, String deviceId) {
+        String region = firstRegion;
+        for (int hopCount = 0; hopCount < CenterFixture.REGIONS.size(); hopCount++) {
+            String destination =
+                    fixture.getCell(region).getRegistry().getDestinationRegion(fixture.getCellIndex(region, deviceId));
+            region = destination.isEmpty() ? region : destination;
+        }
+        return region;
     }
 
     private static void toggleExemption(
