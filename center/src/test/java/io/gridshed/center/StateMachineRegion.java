@@ -12,6 +12,7 @@ import io.gridshed.server.region.proto.ListLocalActionsRequest;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionStatus;
+import io.gridshed.server.registry.LocalActionPages;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.UUID;
@@ -47,12 +48,7 @@ final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlSer
 
     @Override
     public void listLocalActions(ListLocalActionsRequest request, StreamObserver<ListLocalActionsResponse> observer) {
-        answerCall(
-                observer,
-                () -> ListLocalActionsResponse.newBuilder()
-                        .setCellId("cell")
-                        .addAllRecords(state.getAuditRecords(request.getAfterSequence(), 12))
-                        .build());
+        answerCall(observer, () -> LocalActionPages.readPage(state, request));
     }
 
     void applyLocalAction(LocalAction.Builder action) {

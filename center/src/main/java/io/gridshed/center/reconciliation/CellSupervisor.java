@@ -1,5 +1,6 @@
 package io.gridshed.center.reconciliation;
 
+import com.google.common.collect.Lists;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CellTable;
 import io.gridshed.core.center.CenterState;
@@ -13,6 +14,7 @@ import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
 import io.gridshed.server.region.proto.RegionStatus;
@@ -30,8 +32,14 @@ import org.slf4j.LoggerFactory;
 final class CellSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(CellSupervisor.class);
 
-    /** So many identifiers fit in one log entry besides the largest request. */
+    /** So many identifiers fit in one log entry. */
     private static final int MAX_MERGED_DEVICE_COUNT = 10_000;
+
+    /** So many identifiers fit in one response besides the largest requests. */
+    private static final int MAX_PAGE_DEVICE_COUNT = 100_000;
+
+    /** Leaves room for the other fields of the entry. */
+    private static final int MAX_WHOLE_RECORD_BYTES = ReplicatedLog.MAX_ENTRY_BYTES / 2;
 
     private final CenterReplica replica;
     private final RegionLink link;
@@ -105,29 +113,48 @@ final class CellSupervisor {
     void mergeLocalActions() {
         while (true) {
             CellRecord cell = getCell();
-            ListLocalActionsResponse page = link.fetchLocalActions(cell.getLocalActionSequence());
+            ListLocalActionsResponse page = link.fetchLocalActions(
+                    cell.getLocalActionSequence(), cell.getStagedDeviceIdsCount(), MAX_PAGE_DEVICE_COUNT);
             if (page.getRecordsCount() == 0 || !page.getCellId().equals(cell.getCellId())) {
                 return;
             }
-            page.getRecordsList().forEach(record -> mergeRecord(cell.getCellId(), record));
+            for (int position = 0; position < page.getRecordsCount(); position++) {
+                mergeRecord(
+                        cell.getCellId(),
+                        page.getRecords(position),
+                        position == 0 ? page.getDeviceOffset() : 0,
+                        position == page.getRecordsCount() - 1 && page.getHasMoreDevices());
+            }
         }
     }
 
-    private void mergeRecord(String cellId, LocalAuditRecord record) {
-        List<String> deviceIds = record.getDeviceIdsList();
-        int offset = 0;
-        do {
-            int endOffset = Math.min(deviceIds.size(), offset + MAX_MERGED_DEVICE_COUNT);
-            replica.appendEntry(CenterEntry.newBuilder()
-                    .setMergeLocalAction(MergeLocalAction.newBuilder()
-                            .setCell(identifyCell(cellId))
-                            .setRecord(record.toBuilder()
-                                    .clearDeviceIds()
-                                    .addAllDeviceIds(deviceIds.subList(offset, endOffset)))
-                            .setDeviceOffset(offset)
-                            .setHasMoreDevices(endOffset < deviceIds.size())));
-            offset = endOffset;
-        } while (offset < deviceIds.size());
+    /** Stages the devices of a large record in entries of their own, because its request may fill the last one. */
+    private void mergeRecord(String cellId, LocalAuditRecord record, int deviceOffset, boolean hasMoreDevices) {
+        if (!hasMoreDevices && record.getSerializedSize() <= MAX_WHOLE_RECORD_BYTES) {
+            appendPart(cellId, record, deviceOffset, /* hasMoreDevices= */ false);
+            return;
+        }
+        int offset = deviceOffset;
+        for (List<String> deviceIds : Lists.partition(record.getDeviceIdsList(), MAX_MERGED_DEVICE_COUNT)) {
+            LocalAuditRecord part = LocalAuditRecord.newBuilder()
+                    .setSequence(record.getSequence())
+                    .addAllDeviceIds(deviceIds)
+                    .build();
+            appendPart(cellId, part, offset, /* hasMoreDevices= */ true);
+            offset += deviceIds.size();
+        }
+        if (!hasMoreDevices) {
+            appendPart(cellId, record.toBuilder().clearDeviceIds().build(), offset, /* hasMoreDevices= */ false);
+        }
+    }
+
+    private void appendPart(String cellId, LocalAuditRecord part, int deviceOffset, boolean hasMoreDevices) {
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setMergeLocalAction(MergeLocalAction.newBuilder()
+                        .setCell(identifyCell(cellId))
+                        .setRecord(part)
+                        .setDeviceOffset(deviceOffset)
+                        .setHasMoreDevices(hasMoreDevices)));
     }
 
     /** @param cell read before the call that returned {@code status}, whose barrier covers all that it names */

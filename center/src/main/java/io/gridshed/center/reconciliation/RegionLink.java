@@ -174,9 +174,11 @@ public final class RegionLink {
         return callRegion(CHANGE_TIMEOUT, CHANGE_HEDGE_DELAY, stub -> stub.applyRegistryChange(change));
     }
 
-    ListLocalActionsResponse fetchLocalActions(long afterSequence) {
+    ListLocalActionsResponse fetchLocalActions(long afterSequence, int deviceOffset, int maxDeviceCount) {
         var request = ListLocalActionsRequest.newBuilder()
                 .setAfterSequence(afterSequence)
+                .setDeviceOffset(deviceOffset)
+                .setMaxDeviceCount(maxDeviceCount)
                 .build();
         return Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
     }

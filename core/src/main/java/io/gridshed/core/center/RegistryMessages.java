@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
@@ -14,7 +15,9 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Turns outbox items into messages for a cell, and the cell's transfer records into what the center's log keeps. */
 public final class RegistryMessages {
@@ -43,6 +46,7 @@ public final class RegistryMessages {
             return records;
         }
         SetMultimap<Integer, String> knownIds = findRestrictionIds(records);
+        Map<String, Boolean> isRemovedById = new HashMap<>();
         List<TransferRecord> reducedRecords = new ArrayList<>();
         for (TransferRecord record : records) {
             String deviceId = record.getDevice().getDeviceId();
@@ -55,13 +59,20 @@ public final class RegistryMessages {
                 reduced.clearOptOutCounter().clearIsOptedOutLocally();
             }
             for (Restriction restriction : record.getRestrictionsList()) {
-                if (!knownIds.containsEntry(directory.findDeviceIndex(deviceId), restriction.getRestrictionId())) {
+                if (!knownIds.containsEntry(directory.findDeviceIndex(deviceId), restriction.getRestrictionId())
+                        && !isRemovedById.computeIfAbsent(restriction.getRestrictionId(), this::isRemoved)) {
                     reduced.addRestrictionsBuilder().setRestrictionId(restriction.getRestrictionId());
                 }
             }
             reducedRecords.add(reduced.build());
         }
         return reducedRecords;
+    }
+
+    private boolean isRemoved(String restrictionId) {
+        return coverage.findRecord(restrictionId)
+                .filter(RestrictionRecord::getIsRemoved)
+                .isPresent();
     }
 
     private RegistryChange createChange(OutboxItem item) {
@@ -100,6 +111,7 @@ public final class RegistryMessages {
     /** Attaches the present restrictions, because one that came after the release may have gone to the source only. */
     private AdoptDevices createAdoption(AdoptDevices stored) {
         SetMultimap<Integer, String> restrictionIds = findRestrictionIds(stored.getRecordsList());
+        Map<String, Restriction> summaries = new HashMap<>();
         AdoptDevices.Builder adoption = stored.toBuilder();
         for (TransferRecord.Builder record : adoption.getRecordsBuilderList()) {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
@@ -109,9 +121,12 @@ public final class RegistryMessages {
                 record.setDevice(directory.getRecord(index));
             }
             for (String restrictionId : restrictionIds.get(index)) {
-                record.addRestrictions(coverage.findRecord(restrictionId).orElseThrow().getRestriction().toBuilder()
-                        .clearDeviceIds()
-                        .clearHomeIds());
+                record.addRestrictions(summaries.computeIfAbsent(
+                        restrictionId,
+                        _ -> coverage.findRecord(restrictionId).orElseThrow().getRestriction().toBuilder()
+                                .clearDeviceIds()
+                                .clearHomeIds()
+                                .build()));
             }
         }
         return adoption.build();

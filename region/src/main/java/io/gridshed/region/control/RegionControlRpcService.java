@@ -24,6 +24,7 @@ import io.gridshed.server.region.proto.RegionDeviceStatus;
 import io.gridshed.server.region.proto.RegionEventStatus;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.region.proto.RoundDevices;
+import io.gridshed.server.registry.LocalActionPages;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -38,9 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class RegionControlRpcService extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     private static final Logger LOG = LoggerFactory.getLogger(RegionControlRpcService.class);
     private static final int DEVICE_IDS_PER_MESSAGE = 20_000;
-
-    /** A record can hold a request body of 4 MB, and a response may have 64 MB. */
-    private static final int AUDIT_RECORDS_PER_PAGE = 12;
 
     private final ControlLog control;
     private final RegionStateMachine state;
@@ -160,10 +158,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void listLocalActions(ListLocalActionsRequest request, StreamObserver<ListLocalActionsResponse> observer) {
         sendResponse(observer, () -> {
             awaitCurrentState();
-            return ListLocalActionsResponse.newBuilder()
-                    .setCellId(state.getHeader().getCellId())
-                    .addAllRecords(state.getAuditRecords(request.getAfterSequence(), AUDIT_RECORDS_PER_PAGE))
-                    .build();
+            return LocalActionPages.readPage(state, request);
         });
     }
 
