@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import java.util.regex.Pattern;
  * The header row of a CSV file: the first record that holds every required column under some separator.
  *
  * @param lineNumber the line on which it starts
- * @param lastLineNumber the line on which it ends, since a quoted name may hold line breaks
+ * @param lastLineNumber the last line before the rows; a quoted name may hold line breaks
  * @param columnKeys the column names as {@link #toKey} normalizes them
  */
 record CsvHeader(
@@ -45,12 +46,10 @@ record CsvHeader(
         long closestLineNumber = 0;
         for (long lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
             for (CsvHeader header : peekCandidates(lines, lineNumber)) {
-                List<String> missing = header.findMissingColumns(requiredColumns);
+                List<String> missing = findMissingColumns(header.columnKeys(), requiredColumns);
                 if (missing.isEmpty()) {
-                    for (long skipped = lineNumber; skipped <= header.lastLineNumber(); skipped++) {
-                        lines.readLine();
-                    }
-                    return header;
+                    header.skipLines(lines);
+                    return requiredColumns.size() == 1 ? header.skipIfTitle(lines, requiredColumns) : header;
                 }
                 if (missing.size() < fewestMissing.size()) {
                     fewestMissing = missing;
@@ -67,6 +66,41 @@ record CsvHeader(
         }
         throw new InvalidInputException("%s: no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
                 .formatted(sourceName, String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT));
+    }
+
+    /** Returns whether {@code cells} have the name of the only required column, and so are no row of data. */
+    static boolean isHeader(List<String> cells, List<String> requiredColumns) {
+        return requiredColumns.size() == 1
+                && findMissingColumns(Lists.transform(cells, CsvHeader::toKey), requiredColumns)
+                        .isEmpty();
+    }
+
+    /** A title such as "Sorted by:,Home ID" can hold one required column. The header is then the next record with a value. */
+    private CsvHeader skipIfTitle(BufferedReader lines, List<String> requiredColumns) throws IOException {
+        long nextLineNumber = lastLineNumber + 1;
+        while (true) {
+            List<CsvHeader> candidates = peekCandidates(lines, nextLineNumber);
+            for (CsvHeader next : candidates) {
+                if (isHeader(next.columnNames(), requiredColumns)) {
+                    next.skipLines(lines);
+                    return next;
+                }
+            }
+            boolean isEmptyLine = candidates.stream()
+                    .anyMatch(next -> next.separator() == separator
+                            && next.lastLineNumber() == next.lineNumber()
+                            && String.join("", next.columnNames()).isEmpty());
+            if (!isEmptyLine || nextLineNumber > MAX_TITLE_LINE_COUNT || lines.readLine() == null) {
+                return new CsvHeader(separator, lineNumber, nextLineNumber - 1, columnNames, columnKeys);
+            }
+            nextLineNumber++;
+        }
+    }
+
+    private void skipLines(BufferedReader lines) throws IOException {
+        for (long skipped = lineNumber; skipped <= lastLineNumber; skipped++) {
+            lines.readLine();
+        }
     }
 
     /** Parses the next record under each separator, and consumes only a byte-order mark. */
@@ -109,7 +143,7 @@ record CsvHeader(
                         names.stream().map(CsvHeader::toKey).toList()));
     }
 
-    private List<String> findMissingColumns(List<String> requiredColumns) {
+    private static List<String> findMissingColumns(List<String> columnKeys, List<String> requiredColumns) {
         return requiredColumns.stream()
                 .filter(column -> Splitter.on(" or ")
                         .splitToStream(column)

@@ -65,6 +65,7 @@ public final class CsvReader implements Closeable {
 
     private final String sourceName;
     private final CsvHeader header;
+    private final List<String> requiredColumns;
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
     private final Set<String> requestedKeys = new HashSet<>();
@@ -76,11 +77,18 @@ public final class CsvReader implements Closeable {
 
     private long lineNumber;
 
-    private CsvReader(Reader lines, String sourceName, CsvHeader header, long precedingLineCount, char[] decimalMarks)
+    private CsvReader(
+            Reader lines,
+            String sourceName,
+            CsvHeader header,
+            List<String> requiredColumns,
+            long precedingLineCount,
+            char[] decimalMarks)
             throws IOException {
         this.lines = lines;
         this.sourceName = sourceName;
         this.header = header;
+        this.requiredColumns = requiredColumns;
         this.precedingLineCount = precedingLineCount;
         this.decimalMarks = decimalMarks;
         lineNumber = precedingLineCount;
@@ -113,6 +121,7 @@ public final class CsvReader implements Closeable {
                     lines,
                     sourceName,
                     header,
+                    requiredColumns,
                     header.lastLineNumber(),
                     new char[header.columnKeys().size()]);
         } catch (IOException | RuntimeException e) {
@@ -170,6 +179,11 @@ public final class CsvReader implements Closeable {
         try {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 if (readCells() && !isRepeatedHeader()) {
+                    if (CsvHeader.isHeader(cells, requiredColumns)) {
+                        throw createError(
+                                "the row is another header than that on line %d; remove the title, or split the file"
+                                        .formatted(header.lineNumber()));
+                    }
                     return true;
                 }
             }
@@ -209,6 +223,7 @@ public final class CsvReader implements Closeable {
                 new CharArrayReader(block.text(), 0, block.length()),
                 sourceName,
                 header,
+                requiredColumns,
                 block.precedingLineCount(),
                 marks.toCharArray());
     }

@@ -89,13 +89,18 @@ class CsvReaderTest {
                 .containsExactly("a=1.5");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"home_id;;\nh1;;\n", ";Home ID\n0;h1", "|Home ID|\n|h1|"})
+    void findsTheSeparatorOfOneColumnBesideEmptyOnes(String text) throws IOException {
+        assertThat(readHomeIds(text)).containsExactly("h1");
+    }
+
     @Test
-    void findsTheSeparatorOfOneColumnBesideEmptyOnes() throws IOException {
-        var input = new ByteArrayInputStream("home_id;;\nh1;;\n".getBytes(UTF_8));
-        try (CsvReader reader = CsvReader.openReader(input, "f.csv", List.of("home_id"))) {
-            assertThat(reader.nextRow()).isTrue();
-            assertThat(reader.getColumn("home_id").getText()).isEqualTo("h1");
-        }
+    void neverTakesATitleThatNamesTheOnlyRequiredColumnForTheHeader() throws IOException {
+        assertThat(readHomeIds("Sorted by:,Home ID,\n,,\n\nHome ID,Reason,Expires\nh1,oxygen,\n"))
+                .containsExactly("h1");
+        assertThatThrownBy(() -> readHomeIds("Sorted by:,Home ID\nPrinted:,today\nHome ID,Reason\nh1,oxygen\n"))
+                .hasMessageStartingWith("f.csv, line 3: the row is another header than that on line 1");
     }
 
     @Test
@@ -160,6 +165,17 @@ class CsvReaderTest {
     @ValueSource(strings = {"0.327", "7.", "007", "4.35", "999999999999999", "0.1234567890123", "0.12345678901234567"})
     void readsTheNearestDoubleOnceTheDecimalMarkIsKnown(String number) throws IOException {
         assertThat(readRows("device_id,rated_kw\na,1.5\nb," + number)).endsWith("b=" + Double.parseDouble(number));
+    }
+
+    private static List<String> readHomeIds(String text) throws IOException {
+        List<String> homeIds = new ArrayList<>();
+        var input = new ByteArrayInputStream(text.getBytes(UTF_8));
+        try (CsvReader reader = CsvReader.openReader(input, "f.csv", List.of("home_id or device_id"))) {
+            while (reader.nextRow()) {
+                homeIds.add(reader.getColumn("home_id").getText());
+            }
+        }
+        return homeIds;
     }
 
     private static List<String> readRows(String text) throws IOException {
