@@ -107,7 +107,14 @@ public final class Main {
 
     /** Returns the exit status. */
     static int runCommand(String[] arguments) {
-        return createCommandLine(selectSubcommands(arguments)).execute(arguments);
+        CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
+        int exitStatus = commandLine.execute(arguments);
+        // Neither stream throws, so a truncated export would otherwise look complete.
+        if (commandLine.getOut().checkError() || System.out.checkError()) {
+            System.err.println("gridshed: cannot write to standard output; the output is incomplete");
+            return exitStatus == ExitStatus.SUCCESS ? ExitStatus.FAILURE : exitStatus;
+        }
+        return exitStatus;
     }
 
     public static CommandLine createCommandLine() {
