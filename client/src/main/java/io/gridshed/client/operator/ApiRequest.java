@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.collect.Comparators;
 import com.google.common.net.UrlEscapers;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
@@ -40,6 +41,9 @@ public record ApiRequest(
     private static final Duration CHANGE_HEDGE_DELAY = Duration.ofSeconds(1);
     private static final Duration DEFAULT_ATTEMPT_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
+
+    /** Twice the longest wait of an import for a region. */
+    private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     /** Creates a request without a body. Each {@code {name}} in {@code path} is replaced by the next parameter. */
     public static ApiRequest createRequest(String method, String path, Object... pathParameters) {
@@ -87,6 +91,15 @@ public record ApiRequest(
         } catch (IOException | IllegalArgumentException e) {
             throw new InvalidInputException(file + ": the file does not exist or is not readable", e);
         }
+    }
+
+    boolean isUpload() {
+        return mediaType.equals(MediaTypes.CSV);
+    }
+
+    /** Returns how long a node may send nothing after the response's headers. It reports the progress of an upload. */
+    Duration getIdleTimeout() {
+        return isUpload() ? Comparators.min(attemptTimeout, UPLOAD_IDLE_TIMEOUT) : attemptTimeout;
     }
 
     public ApiRequest withIdempotencyKey(String key) {

@@ -130,7 +130,7 @@ final class ApiTransport implements AutoCloseable {
             if (response.statusCode() / 100 != 2) {
                 throw new ProblemException(readProblem(response));
             }
-            InputStream encodedBody = new IdleTimeoutInputStream(response.body(), request.attemptTimeout());
+            InputStream encodedBody = new IdleTimeoutInputStream(response.body(), request.getIdleTimeout());
             InputStream responseBody =
                     response.headers().allValues("Content-Encoding").contains("gzip")
                             ? new GZIPInputStream(encodedBody, 1 << 16)
@@ -160,8 +160,9 @@ final class ApiTransport implements AutoCloseable {
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", request.mediaType())
                 .header("Accept-Encoding", "gzip")
-                // A large body is sent only once the node has accepted the token.
-                .expectContinue(request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
+                // A large body is sent only once the node has accepted the token, and a file never waits in a paused
+                // node.
+                .expectContinue(request.isUpload() || request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
                 .timeout(request.attemptTimeout());
         String key = request.idempotencyKey();
         if (key != null) {
