@@ -22,6 +22,7 @@ final class RoundControl {
 
     private final RegionEvent event;
     private final RoundInputs inputs;
+    private final RoaringBitmap busyDevices;
     private final DispatchSettings settings;
     private final long nowMillis;
     private final double targetWatts;
@@ -30,7 +31,14 @@ final class RoundControl {
     private final ControllerState.Builder controllerState;
     private final RoundMeasurement.Builder measurement;
 
-    RoundControl(RegionEvent event, RoundInputs inputs, DispatchSettings settings, long nowMillis) {
+    /** @param busyDevices those that another event curtails until this one begins. They are supply, but are not added yet. */
+    RoundControl(
+            RegionEvent event,
+            RoundInputs inputs,
+            RoaringBitmap busyDevices,
+            DispatchSettings settings,
+            long nowMillis) {
+        this.busyDevices = busyDevices;
         this.event = event;
         this.inputs = inputs;
         this.settings = settings;
@@ -66,7 +74,7 @@ final class RoundControl {
     }
 
     RoaringBitmap takeAdditions() {
-        return decision.takeAdditions(inputs.getIndex());
+        return RoaringBitmap.andNot(decision.takeAdditions(inputs.getIndex()), busyDevices);
     }
 
     /** Without a target, as after a start was postponed, unreachable devices are released too. */
@@ -94,7 +102,9 @@ final class RoundControl {
                 LargeDecrease.computeExcessWatts(event, nowMillis, settings),
                 nowMillis);
         boolean isLimited = targetWatts > 0 && applyCorrection(controller);
-        controller.saveState(controllerState, decision.getAdjustmentWatts());
+        double deferredWatts = decision.getAddedWatts(inputs.getIndex(), busyDevices);
+        controllerState.setHasDeferredAdditions(deferredWatts > 0);
+        controller.saveState(controllerState, decision.getAdjustmentWatts() - deferredWatts);
         // Additions that may still settle count in full, so that the center moves no share because of a delay.
         double capacityWatts = Math.max(
                 0,

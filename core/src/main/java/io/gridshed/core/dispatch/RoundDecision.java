@@ -84,6 +84,15 @@ final class RoundDecision {
         return watts;
     }
 
+    /** Returns the expected shed of the additions that are among {@code devices}. */
+    double getAddedWatts(EventIndex index, RoaringBitmap devices) {
+        if (devices.isEmpty()) {
+            return 0;
+        }
+        int[] counts = pools.strata().countMembers(RoaringBitmap.and(takeAdditions(index), devices));
+        return supply.getWatts(new SupplyCurve.Allocation(counts, new int[counts.length]));
+    }
+
     RoaringBitmap takeAdditions(EventIndex index) {
         return pools.takeAdditions(index, additions);
     }

@@ -119,7 +119,9 @@ public final class RoundPlanner {
         RoundInputs inputs = hasSelection ? measureInputs(event, nowMillis) : surveyInputs(spec, nowMillis, orderKey);
         long beginMillis =
                 CommandTimes.getPlannedBeginMillis(spec, inputs.learnedState().getLeadMillis());
-        var control = new RoundControl(event, inputs, settings, nowMillis);
+        RoaringBitmap busy = state.findBusyDevices(
+                spec.getEventId(), inputs.selection().availability().eligible(), nowMillis, beginMillis);
+        var control = new RoundControl(event, inputs, busy, settings, nowMillis);
         RoaringBitmap added = control.takeAdditions();
         RoaringBitmap released = control.takeReleases();
         var round = RoundEntry.newBuilder()

@@ -36,7 +36,12 @@ public final class RoundSchedule {
             return 0;
         }
         long lastRoundMillis = event.controllerState().getTimeMillis();
-        long selectionMillis = CommandTimes.getPlannedBeginMillis(event) - SELECTION_LEAD_MILLIS;
+        long beginMillis = CommandTimes.getPlannedBeginMillis(event);
+        if (event.controllerState().getHasDeferredAdditions()) {
+            return Math.min(
+                    beginMillis, lastRoundMillis + settings.roundInterval().toMillis());
+        }
+        long selectionMillis = beginMillis - SELECTION_LEAD_MILLIS;
         return lastRoundMillis < selectionMillis
                 ? Math.min(selectionMillis, lastRoundMillis + SELECTION_LEAD_MILLIS)
                 : lastRoundMillis + settings.roundInterval().toMillis();

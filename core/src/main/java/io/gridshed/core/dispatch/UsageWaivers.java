@@ -5,6 +5,8 @@ import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventUsage;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventCharge;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,5 +43,29 @@ public final class UsageWaivers {
             }
         }
         return waivers;
+    }
+
+    /** Returns whether a waiver could still change one of {@code records}. */
+    public static boolean hasWaivableCharges(List<TransferRecord> records) {
+        return records.stream()
+                .flatMap(record -> record.getEventChargesList().stream())
+                .anyMatch(EventCharge::hasPreviousReleaseMillis);
+    }
+
+    /** Returns {@code record} without the charges that were waived since the release that wrote it. */
+    public static TransferRecord removeWaivedCharges(RegionState state, TransferRecord record) {
+        int deviceIndex = state.getRegistry().findDeviceIndex(record.getDevice().getDeviceId());
+        TransferRecord.Builder reduced = record.toBuilder().clearEventCharges();
+        for (EventCharge charge : record.getEventChargesList()) {
+            if (charge.hasPreviousReleaseMillis()
+                    && state.getUsage(charge.getEventId()).waivedDevices().contains(deviceIndex)) {
+                reduced.setSeasonEventCount(Math.max(0, reduced.getSeasonEventCount() - 1))
+                        .setLastReleaseMillis(
+                                Math.min(reduced.getLastReleaseMillis(), charge.getPreviousReleaseMillis()));
+            } else {
+                reduced.addEventCharges(charge);
+            }
+        }
+        return reduced.build();
     }
 }

@@ -38,8 +38,7 @@ final class CandidateIndexer {
             cells = data.candidates.getTable().getCellBlock(blockIndex);
             return;
         }
-        var eligibility =
-                new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis, /* hasRestoreRules= */ true);
+        var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis, Eligibility.Rules.RESTORE);
         sets.eligible().or(eligibility.filterDevices(RoaringBitmap.andNot(range, sets.used())));
         sets.eligible().or(sets.used());
         ByteBuffer buffer =

@@ -17,19 +17,28 @@ final class Eligibility {
     private final EventSpec spec;
     private final String eventId;
     private final long timeMillis;
-    private final boolean hasRestoreRules;
+    private final Rules rules;
     private final boolean hasOtherEvents;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap chargedDevices;
     private final RoaringBitmap exhaustedDevices;
 
-    /** @param hasRestoreRules as in {@code RoundEntry} */
-    Eligibility(RegionData data, EventSpec spec, long timeMillis, boolean hasRestoreRules) {
+    /** The rules by which an event takes the devices of another, oldest first. */
+    enum Rules {
+        /** Only the priorities count. */
+        PRIORITY,
+        /** Those of {@code RoundEntry.has_restore_rules}. */
+        RESTORE,
+        /** From format version 4 on: what counts is when each device's curtailment ends. */
+        HANDOVER
+    }
+
+    Eligibility(RegionData data, EventSpec spec, long timeMillis, Rules rules) {
         this.data = data;
         this.spec = spec;
         this.timeMillis = timeMillis;
-        this.hasRestoreRules = hasRestoreRules;
+        this.rules = rules;
         eventId = spec.getEventId();
         hasOtherEvents = data.events.getUnfinishedEvents().stream()
                 .anyMatch(other -> !other.event().getEventId().equals(eventId));
@@ -39,6 +48,12 @@ final class Eligibility {
         chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
+        data.adoptedCharges.getLimitCohorts(eventId).forEach((limitEndMillis, devices) -> {
+            chargedDevices.or(devices);
+            if (limitEndMillis <= timeMillis) {
+                exhaustedDevices.or(devices);
+            }
+        });
     }
 
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
@@ -87,7 +102,10 @@ final class Eligibility {
         RegionEvent holder =
                 data.events.findEvent(shadow.getEventId()).orElseThrow().event();
         boolean hasHigherPriority = spec.getPriority() > holder.getSpec().getPriority();
-        if (holder.isRunning() || !hasRestoreRules) {
+        if (rules == Rules.HANDOVER) {
+            return isObtainableFrom(holder, deviceIndex, hasHigherPriority);
+        }
+        if (holder.isRunning() || rules == Rules.PRIORITY) {
             return hasHigherPriority;
         }
         // The holder records a release only when it finishes, but the device's rest begins at its own restore time.
@@ -99,6 +117,62 @@ final class Eligibility {
         }
         long beginMillis = Math.max(spec.getStartMillis(), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
         return hasHigherPriority && beginMillis < restoreMillis;
+    }
+
+    /** Under a program with a rest, a device is taken either without a break or after that rest. */
+    private boolean isObtainableFrom(RegionEvent holder, int deviceIndex, boolean hasHigherPriority) {
+        long endMillis = getHeldUntilMillis(data, deviceIndex);
+        long restMillis = getProgram(deviceIndex).getMinRestMillis();
+        if (restMillis == 0 || endMillis + restMillis <= timeMillis) {
+            boolean isRestoring =
+                    !holder.isRunning() || timeMillis >= holder.getSpec().getEndMillis();
+            return hasHigherPriority || (isRestoring && EventPriorities.isEmergency(spec));
+        }
+        long beginMillis = Math.max(
+                CommandTimes.getPlannedBeginMillis(spec, 0), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
+        return hasHigherPriority && beginMillis < endMillis;
+    }
+
+    /**
+     * Returns those of {@code candidates} that another event than {@code eventId} curtails between {@code timeMillis} and
+     * {@code beginMillis}. A device holds one command, so one that begins then would end that curtailment at once.
+     */
+    static RoaringBitmap findBusyDevices(
+            RegionData data, String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis) {
+        var busy = new RoaringBitmap();
+        for (TrackedEvent other : data.events.getUnfinishedEvents()) {
+            if (beginMillis > timeMillis && !other.event().getEventId().equals(eventId)) {
+                busy.or(RoaringBitmap.and(candidates, other.event().assignedDevices()));
+            }
+        }
+        return Bitmaps.filterBitmap(
+                busy,
+                deviceIndex -> data.shadows.getShadow(deviceIndex).getNotBeforeMillis() < beginMillis
+                        && getHeldUntilMillis(data, deviceIndex) > timeMillis);
+    }
+
+    /** Returns when the device's curtailment ends, if it keeps its lease, or 0 if it is assigned to no event. */
+    static long getHeldUntilMillis(RegionData data, int deviceIndex) {
+        Shadow shadow = data.shadows.getShadow(deviceIndex);
+        if (!isAssigned(shadow)) {
+            return 0;
+        }
+        long endMillis = Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), getLimitEndMillis(shadow));
+        if (shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE) {
+            return endMillis;
+        }
+        // A ramp does not extend the restore time that the device already had.
+        EventSpec holder =
+                data.events.findEvent(shadow.getEventId()).orElseThrow().event().getSpec();
+        return Math.min(
+                endMillis,
+                DeviceOffsets.getRestoreMillis(
+                        holder.getEventId(), deviceIndex, holder.getEndMillis(), holder.getRestoreWindowMillis()));
+    }
+
+    /** Returns when a device with {@code shadow} reaches its duration limit. */
+    static long getLimitEndMillis(Shadow shadow) {
+        return shadow.getLimitEndMillis() == 0 ? RoundApplier.NO_LIMIT : shadow.getLimitEndMillis();
     }
 
     private boolean isWithinProgramLimits(int deviceIndex) {

@@ -1,12 +1,15 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventCharge;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -82,6 +85,9 @@ final class EnrollmentApplier {
                             .computeIfAbsent(deviceIndex, _ -> new ArrayList<>())
                             .add(summary));
         }
+        ListMultimap<Integer, EventCharge> charges = context.formatVersion() < 4
+                ? ImmutableListMultimap.of()
+                : new UsageApplier(data, context).listCharges(leaving);
         leaving.forEach((int deviceIndex) -> {
             Ownership.Builder ownership = data.devices
                     .findOwnership(deviceIndex)
@@ -94,6 +100,7 @@ final class EnrollmentApplier {
                     .addBoundaryMillis(transferMillis)
                     .setDestinationRegion(release.getDestinationRegion())
                     .setTransferRecord(createTransferRecord(deviceIndex, transferMillis)
+                            .addAllEventCharges(charges.get(deviceIndex))
                             .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of())))
                     .build());
             data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 0);
@@ -147,17 +154,22 @@ final class EnrollmentApplier {
     ControlResult adoptDevices(List<TransferRecord> records) {
         var adopted = new RoaringBitmap();
         Map<Restriction, RoaringBitmap> devicesByRestriction = new LinkedHashMap<>();
+        Map<Integer, List<EventCharge>> charges = new HashMap<>();
         for (TransferRecord record : records) {
             int deviceIndex =
                     data.devices.getDeviceIds().addId(record.getDevice().getDeviceId());
             if (!data.registry.isOwned(deviceIndex) && adopted.checkedAdd(deviceIndex)) {
                 storeTransferRecord(deviceIndex, record);
+                charges.put(deviceIndex, record.getEventChargesList());
                 for (Restriction restriction : record.getRestrictionsList()) {
                     devicesByRestriction
                             .computeIfAbsent(restriction, _ -> new RoaringBitmap())
                             .add(deviceIndex);
                 }
             }
+        }
+        if (context.formatVersion() >= 4) {
+            data.adoptedCharges.addCharges(charges, context.timeMillis());
         }
         devicesByRestriction.forEach(data.restrictions::addRestriction);
         data.restrictions.coverDevices(adopted, data.registry);
@@ -195,7 +207,13 @@ final class EnrollmentApplier {
         data.devices.setValue(
                 DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
         data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
-        data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, record.getSeasonEventCount());
+        boolean isNewSeason = context.formatVersion() >= 4
+                && SeasonCounter.precedesSeason(
+                        record.getTransferMillis(),
+                        record.getLastReleaseMillis(),
+                        data.programs.getSeasonStartMillis(record.getDevice().getProgram()));
+        data.devices.setValue(
+                DeviceField.SEASON_EVENT_COUNT, deviceIndex, isNewSeason ? 0 : record.getSeasonEventCount());
         data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
         Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
         // A restored center may repeat an adoption after this region has released the device again.

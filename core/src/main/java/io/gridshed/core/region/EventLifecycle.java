@@ -35,10 +35,17 @@ final class EventLifecycle {
             data.events.putEvent(TrackedEvent.createEvent(
                     createRunningRevision(spec),
                     createSchedule(spec, context.timeMillis()).build()));
-        } else if (tracked.event().isRunning()
+        } else if (isAmendable(tracked)
                 && spec.getRevision() > tracked.event().getSpec().getRevision()) {
             data.events.putEvent(amendEvent(tracked, spec));
         }
+    }
+
+    /** After an outage, an amend can arrive before the time advance that ends the event. */
+    private boolean isAmendable(TrackedEvent tracked) {
+        long endMillis = Math.min(
+                tracked.event().getSpec().getEndMillis(), tracked.schedule().getFinishMillis());
+        return tracked.event().isRunning() && (context.formatVersion() < 4 || context.timeMillis() < endMillis);
     }
 
     /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
@@ -58,8 +65,9 @@ final class EventLifecycle {
         RegionEvent event = tracked.event();
         boolean isFinished = event.getPhase() == EventPhase.EVENT_PHASE_FINISHED;
         boolean isFirstCancel = event.getCancelMillis() == 0;
-        long finishMillis =
-                context.timeMillis() + (event.assignedDevices().isEmpty() ? 0 : cancel.getCancelRampMillis());
+        RoaringBitmap unstarted = findUnstartedDevices(event, cancel);
+        boolean hasRamp = unstarted.getCardinality() < event.assignedDevices().getCardinality();
+        long finishMillis = context.timeMillis() + (hasRamp ? cancel.getCancelRampMillis() : 0);
         boolean isEffective = !isFinished
                 && (isFirstCancel || finishMillis < tracked.schedule().getFinishMillis());
         if (!isEffective && cancel.getRevision() <= event.getSpec().getRevision()) {
@@ -83,7 +91,19 @@ final class EventLifecycle {
         data.events.putEvent(
                 isImmediate
                         ? releaseAllDevices(cancelled, AssignmentCause.ASSIGNMENT_CAUSE_CANCEL)
-                        : startRamp(cancelled, finishMillis));
+                        : startRamp(
+                                data.events.releaseDevices(
+                                        cancelled, unstarted, AssignmentCause.ASSIGNMENT_CAUSE_CANCEL, context),
+                                finishMillis));
+    }
+
+    /** Returns the devices that a ramp leaves out. They have no load to return, and their release can waive their charge. */
+    private RoaringBitmap findUnstartedDevices(RegionEvent event, EventSpec cancel) {
+        return context.formatVersion() < 4 || cancel.getCancelRampMillis() == 0
+                ? new RoaringBitmap()
+                : Bitmaps.filterBitmap(
+                        event.assignedDevices(),
+                        deviceIndex -> data.shadows.getShadow(deviceIndex).getNotBeforeMillis() > context.timeMillis());
     }
 
     /** Returns whether {@link #advanceEvent} would change the unfinished event at {@code timeMillis}. */
@@ -171,14 +191,20 @@ final class EventLifecycle {
     private TrackedEvent startRamp(TrackedEvent tracked, long finishMillis) {
         RegionEvent event = tracked.event();
         // A second, shorter ramp keeps the first one's start, so that no device's release time moves later.
-        data.shadows.commandDevices(
+        Shadow ramp = context.createShadow(ShadowKind.SHADOW_KIND_RAMP)
+                .setEventId(event.getEventId())
+                .setEventRevision(event.getSpec().getRevision())
+                .setRestoreStartMillis(event.getCancelMillis())
+                .setRestoreWindowMillis(finishMillis - event.getCancelMillis())
+                .build();
+        // The duration limit stays in the shadow, for an event that takes the device during the ramp.
+        data.shadows.reissueCommands(
                 event.assignedDevices(),
-                context.createShadow(ShadowKind.SHADOW_KIND_RAMP)
-                        .setEventId(event.getEventId())
-                        .setEventRevision(event.getSpec().getRevision())
-                        .setRestoreStartMillis(event.getCancelMillis())
-                        .setRestoreWindowMillis(finishMillis - event.getCancelMillis())
-                        .build());
+                shadow -> context.formatVersion() < 4
+                        ? ramp
+                        : ramp.toBuilder()
+                                .setLimitEndMillis(shadow.getLimitEndMillis())
+                                .build());
         return tracked.withSchedule(tracked.schedule().toBuilder()
                 .setFinishMillis(Math.min(finishMillis, tracked.schedule().getFinishMillis())));
     }

@@ -10,14 +10,17 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Programs and their seasons. The apply thread writes; any thread reads. */
 final class ProgramStore {
     private final DeviceTable devices;
+    private final EventStore events;
     private volatile ImmutableMap<String, StoredProgram> programs = ImmutableMap.of();
 
-    ProgramStore(DeviceTable devices) {
+    ProgramStore(DeviceTable devices, EventStore events) {
         this.devices = devices;
+        this.events = events;
     }
 
     Program getProgram(String name) {
@@ -34,30 +37,45 @@ final class ProgramStore {
         return index;
     }
 
-    void putProgram(Program program, long timeMillis) {
-        startDueSeasons(timeMillis);
+    /** Returns the start of the season that the program's counts are of, or 0 if none has begun. */
+    long getSeasonStartMillis(String name) {
+        StoredProgram stored = programs.getOrDefault(name, StoredProgram.getDefaultInstance());
+        long startMillis = stored.getProgram().getSeasonStartMillis();
+        return stored.getIsSeasonPending() || startMillis == 0 ? stored.getPreviousSeasonStartMillis() : startMillis;
+    }
+
+    void putProgram(Program program, EntryContext context) {
+        startDueSeasons(context);
         StoredProgram previous = programs.get(program.getName());
-        boolean isSeasonPending = program.getSeasonStartMillis() > timeMillis
-                || (previous != null
-                        && program.getSeasonStartMillis()
-                                > previous.getProgram().getSeasonStartMillis());
-        storeProgram(StoredProgram.newBuilder()
-                .setProgram(program)
-                .setIsSeasonPending(isSeasonPending)
-                .build());
-        startDueSeasons(timeMillis);
+        long startMillis = program.getSeasonStartMillis();
+        StoredProgram.Builder stored = StoredProgram.newBuilder().setProgram(program);
+        if (context.formatVersion() < 4) {
+            stored.setIsSeasonPending(startMillis > context.timeMillis()
+                    || (previous != null && startMillis > previous.getProgram().getSeasonStartMillis()));
+        } else {
+            long countedFromMillis = getSeasonStartMillis(program.getName());
+            stored.setIsSeasonPending(startMillis != 0 && startMillis != countedFromMillis)
+                    .setPreviousSeasonStartMillis(countedFromMillis);
+        }
+        storeProgram(stored.build());
+        startDueSeasons(context);
     }
 
     boolean isSeasonDue(long timeMillis) {
         return programs.values().stream().anyMatch(stored -> isSeasonDue(stored, timeMillis));
     }
 
-    void startDueSeasons(long timeMillis) {
+    void startDueSeasons(EntryContext context) {
         for (StoredProgram stored : programs.values()) {
-            if (isSeasonDue(stored, timeMillis)) {
-                devices.findDevicesByName(
-                                DeviceField.PROGRAM, List.of(stored.getProgram().getName()))
-                        .forEach((int deviceIndex) -> devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, 0));
+            if (isSeasonDue(stored, context.timeMillis())) {
+                Program program = stored.getProgram();
+                RoaringBitmap members = devices.findDevicesByName(DeviceField.PROGRAM, List.of(program.getName()));
+                if (context.formatVersion() < 4) {
+                    members.forEach(
+                            (int deviceIndex) -> devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, 0));
+                } else {
+                    SeasonCounter.recountEvents(devices, events, members, program.getSeasonStartMillis());
+                }
                 storeProgram(stored.toBuilder().setIsSeasonPending(false).build());
             }
         }

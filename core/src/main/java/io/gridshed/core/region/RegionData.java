@@ -27,7 +27,7 @@ final class RegionData {
     final DeviceRegistry registry = new DeviceTableView(() -> devices);
     final ShadowStore shadows = new ShadowStore();
     final EventStore events = new EventStore(devices, shadows);
-    final ProgramStore programs = new ProgramStore(devices);
+    final ProgramStore programs = new ProgramStore(devices, events);
     final RestrictionStore restrictions = new RestrictionStore(events);
     final AdoptedChargeStore adoptedCharges = new AdoptedChargeStore();
     final CandidateStore candidates = new CandidateStore();

@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.selection.CandidateTable;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -57,6 +58,15 @@ public interface RegionState {
     default RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
         return filterEligibleDevices(spec, findDevicesInScope(spec.getScope(), new RoaringBitmap()), timeMillis);
     }
+
+    /**
+     * Returns a new bitmap of the {@code candidates} that another event curtails between {@code timeMillis} and
+     * {@code beginMillis}. A round of {@code eventId} can take them only from {@code beginMillis} on.
+     */
+    RoaringBitmap findBusyDevices(String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis);
+
+    /** Returns the event's selected devices that have a duration limit, by the time at which they reach it. */
+    SortedMap<Long, RoaringBitmap> getLimitCohorts(String eventId);
 
     /** Returns the newest version of the table. */
     CandidateTable getCandidateTable();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceField;
@@ -31,6 +32,7 @@ import io.gridshed.core.selection.CandidateTable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -206,7 +208,17 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis) {
-        return new Eligibility(data, spec, timeMillis, /* hasRestoreRules= */ true).filterDevices(candidates);
+        return new Eligibility(data, spec, timeMillis, Eligibility.Rules.HANDOVER).filterDevices(candidates);
+    }
+
+    @Override
+    public RoaringBitmap findBusyDevices(String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis) {
+        return Eligibility.findBusyDevices(data, eventId, candidates, timeMillis, beginMillis);
+    }
+
+    @Override
+    public SortedMap<Long, RoaringBitmap> getLimitCohorts(String eventId) {
+        return data.events.findEvent(eventId).map(TrackedEvent::limitCohorts).orElse(ImmutableSortedMap.of());
     }
 
     @Override
@@ -374,7 +386,7 @@ public final class RegionStateMachine implements RegionState {
 
     private void advanceTime(EntryContext context, boolean isElapsedTimeInDoubt) {
         data.restrictions.removeEndedRestrictions(context.timeMillis());
-        data.programs.startDueSeasons(context.timeMillis());
+        data.programs.startDueSeasons(context);
         var lifecycle = new EventLifecycle(data, context);
         data.events.getUnfinishedEvents().forEach(tracked -> lifecycle.advanceEvent(tracked, isElapsedTimeInDoubt));
     }

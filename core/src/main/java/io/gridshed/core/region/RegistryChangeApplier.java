@@ -101,7 +101,7 @@ final class RegistryChangeApplier {
                         .getRecordsList()
                         .forEach(new RestoreApplier(data, context)::restoreAdoption);
             case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
-            case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context.timeMillis());
+            case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->
                 result.mergeFrom(new RestrictionApplier(data, context)
                         .addRestriction(change.getAddRestriction(), this::isRecordCurrent));

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
@@ -65,10 +66,14 @@ final class RoundApplier {
         RoaringBitmap requestedAdditions = Bitmaps.decodeBitmap(round.getAddedDevices());
         RoaringBitmap requestedReleases = Bitmaps.decodeBitmap(round.getReleasedDevices());
         RegionEvent event = tracked.event();
-        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis(), round.getHasRestoreRules());
+        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis(), getRules());
         RoaringBitmap released = RoaringBitmap.and(requestedReleases, event.assignedDevices());
         RoaringBitmap added = eligibility.filterDevices(
                 RoaringBitmap.andNot(requestedAdditions, RoaringBitmap.or(requestedReleases, event.assignedDevices())));
+        if (getRules() == Eligibility.Rules.HANDOVER) {
+            added.andNot(Eligibility.findBusyDevices(
+                    data, event.getEventId(), added, context.timeMillis(), round.getNotBeforeMillis()));
+        }
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
         EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
@@ -85,6 +90,13 @@ final class RoundApplier {
                 .setAddedCount(added.getCardinality())
                 .setReleasedCount(released.getCardinality())
                 .build();
+    }
+
+    private Eligibility.Rules getRules() {
+        if (context.formatVersion() >= 4) {
+            return Eligibility.Rules.HANDOVER;
+        }
+        return round.getHasRestoreRules() ? Eligibility.Rules.RESTORE : Eligibility.Rules.PRIORITY;
     }
 
     private Optional<ControlResult> findRejection(RegionEvent event) {
@@ -133,16 +145,20 @@ final class RoundApplier {
     /** Groups {@code added} by the time at which each device reaches its program's duration limit. */
     private Map<Long, RoaringBitmap> groupByLimitEnd(
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
+        SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.withLimitCohorts(
+                        data.adoptedCharges.getLimitCohorts(round.getEventId()))
+                .limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
         if (!eligibility.hasDurationLimits()
+                && earlierCohorts.isEmpty()
                 && data.events.getUnfinishedEvents().stream()
                         .allMatch(unfinished -> unfinished.limitCohorts().isEmpty())) {
             return Map.of(NO_LIMIT, added);
         }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
         RoaringBitmap remaining = added.clone();
-        // A device that returns to the event keeps the limit of its first curtailment.
-        tracked.limitCohorts().forEach((limitEndMillis, devices) -> {
+        // A device that returns to the event keeps the limit of its first curtailment, also in another region.
+        earlierCohorts.forEach((limitEndMillis, devices) -> {
             if (RoaringBitmap.intersects(remaining, devices)) {
                 RoaringBitmap.and(remaining, devices)
                         .forEach((int deviceIndex) -> addToCohort(cohorts, deviceIndex, limitEndMillis));
@@ -160,9 +176,11 @@ final class RoundApplier {
     private void addToCohort(Long2ObjectMap<RoaringBitmap> cohorts, int deviceIndex, long ownLimitEndMillis) {
         // A displaced device is curtailed without a break, so its earlier limit still binds.
         Shadow shadow = data.shadows.getShadow(deviceIndex);
-        long limitEndMillis = shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE
-                ? Math.min(ownLimitEndMillis, shadow.getLimitEndMillis())
-                : ownLimitEndMillis;
+        boolean isDisplaced = context.formatVersion() < 4
+                ? shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE
+                : Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis();
+        long limitEndMillis =
+                isDisplaced ? Math.min(ownLimitEndMillis, Eligibility.getLimitEndMillis(shadow)) : ownLimitEndMillis;
         cohorts.computeIfAbsent(limitEndMillis, (long _) -> new RoaringBitmap()).add(deviceIndex);
     }
 

@@ -1,12 +1,21 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventCharge;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -26,19 +35,83 @@ final class UsageApplier {
     /** Charges those of {@code added} that the event has not charged. Call it before their shadows change. */
     EventUsage chargeDevices(TrackedEvent tracked, RoaringBitmap added, long notBeforeMillis) {
         RoaringBitmap charged = RoaringBitmap.andNot(added, tracked.findChargedDevices());
+        charged.andNot(data.adoptedCharges.findChargedDevices(tracked.event().getEventId()));
         charged.forEach((int deviceIndex) -> changeEventCount(deviceIndex, 1));
         if (notBeforeMillis > context.timeMillis()) {
             charged.forEach((int deviceIndex) -> {
                 if (Eligibility.isAssigned(data.shadows.getShadow(deviceIndex))) {
-                    // The displacement ends a curtailment, and a waiver must not undo the rest that follows it.
-                    data.devices.setValue(DeviceField.PREVIOUS_RELEASE_SECONDS, deviceIndex, (int)
-                            Math.ceilDiv(context.timeMillis(), 1000));
+                    recordDisplacement(deviceIndex, notBeforeMillis);
                 } else {
                     copyValue(deviceIndex, DeviceField.LAST_RELEASE_SECONDS, DeviceField.PREVIOUS_RELEASE_SECONDS);
                 }
             });
         }
         return tracked.usage().withAdditions(added, charged, notBeforeMillis, context.timeMillis());
+    }
+
+    /** A waiver must not undo the rest that follows the curtailment from which an event takes the device. */
+    private void recordDisplacement(int deviceIndex, long notBeforeMillis) {
+        long releaseMillis = context.timeMillis();
+        if (context.formatVersion() >= 4) {
+            EventUsage holder = data.events
+                    .findEvent(data.shadows.getShadow(deviceIndex).getEventId())
+                    .orElseThrow()
+                    .usage();
+            if (holder.waivableDevices().contains(deviceIndex) && notBeforeMillis <= holder.beginMillis()) {
+                // A confirmation in time for this event is in time for the holder, which has saved the earlier release.
+                return;
+            }
+            releaseMillis = Math.min(releaseMillis, Eligibility.getHeldUntilMillis(data, deviceIndex));
+        }
+        data.devices.setValue(
+                DeviceField.PREVIOUS_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000));
+    }
+
+    /** Returns the charges that go into the transfer records of {@code leaving}. Call it after their release. */
+    ListMultimap<Integer, EventCharge> listCharges(RoaringBitmap leaving) {
+        ListMultimap<Integer, EventCharge> charges = ArrayListMultimap.create();
+        Set<String> eventIds = new TreeSet<>(data.adoptedCharges.getEventIds());
+        for (RegionEvent event : data.events.getEvents()) {
+            // An event that was cancelled here may still run in the destination.
+            if (context.timeMillis() < event.getSpec().getEndMillis()) {
+                eventIds.add(event.getEventId());
+            } else if (event.getPhase() == EventPhase.EVENT_PHASE_FINISHED) {
+                eventIds.remove(event.getEventId());
+            }
+        }
+        eventIds.forEach(eventId -> addCharges(eventId, leaving, charges));
+        return charges;
+    }
+
+    private void addCharges(String eventId, RoaringBitmap leaving, ListMultimap<Integer, EventCharge> charges) {
+        SortedMap<Long, RoaringBitmap> cohorts = data.adoptedCharges.getLimitCohorts(eventId);
+        TrackedEvent tracked = data.events.findEvent(eventId).orElse(null);
+        EventUsage usage = tracked == null ? EventUsage.NONE : tracked.usage();
+        if (tracked != null) {
+            cohorts = tracked.withLimitCohorts(cohorts)
+                    .withLimitCohorts(Map.of(RoundApplier.NO_LIMIT, tracked.findChargedDevices()))
+                    .limitCohorts();
+        }
+        RoaringBitmap remaining = leaving.clone();
+        cohorts.forEach((limitEndMillis, devices) -> {
+            for (int deviceIndex : RoaringBitmap.and(remaining, devices)) {
+                var charge = EventCharge.newBuilder().setEventId(eventId).setLimitEndMillis(limitEndMillis);
+                if (usage.isBeforeBegin(context.timeMillis())
+                        && usage.waivableDevices().contains(deviceIndex)) {
+                    DeviceField field = isLastCommandedBy(deviceIndex, eventId)
+                            ? DeviceField.PREVIOUS_RELEASE_SECONDS
+                            : DeviceField.LAST_RELEASE_SECONDS;
+                    charge.setPreviousReleaseMillis(readMillis(data.devices, field, deviceIndex));
+                }
+                charges.put(deviceIndex, charge.build());
+            }
+            remaining.andNot(devices);
+        });
+    }
+
+    /** Returns a column of unsigned seconds as milliseconds. */
+    static long readMillis(DeviceTable devices, DeviceField field, int deviceIndex) {
+        return 1000 * Integer.toUnsignedLong(devices.getValue(field, deviceIndex));
     }
 
     ControlResult applyWaiver(UsageWaiverEntry waiver) {
@@ -82,14 +155,20 @@ final class UsageApplier {
         waived.forEach((int deviceIndex) -> {
             long seasonStartMillis = programs.get(data.devices.getValue(DeviceField.PROGRAM, deviceIndex))
                     .getSeasonStartMillis();
-            // The count of a season that began after the charge does not contain it.
-            if (seasonStartMillis < chargeMillis || seasonStartMillis > context.timeMillis()) {
+            // Up to format version 3, the count of a season that began after the charge does not contain it.
+            if (context.formatVersion() >= 4
+                    || seasonStartMillis < chargeMillis
+                    || seasonStartMillis > context.timeMillis()) {
                 changeEventCount(deviceIndex, -1);
             }
-            if (data.shadows.getShadow(deviceIndex).getEventId().equals(eventId)) {
+            if (isLastCommandedBy(deviceIndex, eventId)) {
                 copyValue(deviceIndex, DeviceField.PREVIOUS_RELEASE_SECONDS, DeviceField.LAST_RELEASE_SECONDS);
             }
         });
+    }
+
+    private boolean isLastCommandedBy(int deviceIndex, String eventId) {
+        return data.shadows.getShadow(deviceIndex).getEventId().equals(eventId);
     }
 
     private void changeEventCount(int deviceIndex, int difference) {

@@ -68,10 +68,14 @@ final class PlannerFixture {
         for (int deviceIndex = 0; deviceIndex < reportingCount; deviceIndex++) {
             reportPower(
                     deviceIndex,
-                    state.getShadows().isCurtailment(deviceIndex)
-                            ? 0
-                            : state.getRegistry().getRatedWatts(deviceIndex));
+                    isCurtailed(deviceIndex) ? 0 : state.getRegistry().getRatedWatts(deviceIndex));
         }
+    }
+
+    /** Returns whether the device's desired state is a curtailment that has begun. */
+    boolean isCurtailed(int deviceIndex) {
+        return state.getShadows().isCurtailment(deviceIndex)
+                && state.getShadows().getDesiredState(deviceIndex).notBeforeMillis() <= nowMillis;
     }
 
     void reportPower(int deviceIndex, int powerWatts) {
@@ -79,8 +83,7 @@ final class PlannerFixture {
         observations.recordConfirmation(deviceIndex, appliedIndex);
         observations.recordMeasurement(
                 deviceIndex,
-                PowerMeasurement.packMeasurement(
-                        nowMillis, powerWatts, state.getShadows().isCurtailment(deviceIndex)),
+                PowerMeasurement.packMeasurement(nowMillis, powerWatts, isCurtailed(deviceIndex)),
                 appliedIndex);
     }
 

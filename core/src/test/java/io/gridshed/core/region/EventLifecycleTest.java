@@ -20,6 +20,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class EventLifecycleTest {
@@ -207,5 +209,18 @@ class EventLifecycleTest {
         int[] countByFifth = new int[5];
         times.forEach(time -> countByFifth[(int) ((time - startMillis) * 5 / windowMillis)]++);
         assertThat(Arrays.stream(countByFifth)).allMatch(count -> count > 150 && count < 250);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 30 * MINUTE_MILLIS})
+    void ignoresAnAmendThatOvertakesTheTimeAdvanceAfterTheEnd(long delayMillis) {
+
+        var before = region.getDesiredState(0);
+        region.nowMillis = END_MILLIS + delayMillis;
+
+        region.deliverEvent(createSpec("E1", 2).setEndMillis(END_MILLIS + 2 * RESTORE_WINDOW_MILLIS));
+
+        assertThat(region.getEvent("E1").getEffectiveRevision()).isEqualTo(1);
+        assertThat(region.getDesiredState(0)).isEqualTo(before);
     }
 }

@@ -87,7 +87,7 @@ class OwnershipTest {
 
         List<TransferRecord> records = releaseDevices(source, "south", "d0", "d1", "d2");
         adoptDevices(destination, 6, records);
-        destination.startEvent("E1", 0, 1, 2);
+        destination.startEvent("E2", 0, 1, 2);
 
         assertThat(source.getCurtailedDevices()).isEmpty();
         assertThat(source.state.getRegistry().getDestinationRegion(2)).isEqualTo("south");

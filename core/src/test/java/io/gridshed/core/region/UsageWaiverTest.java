@@ -106,11 +106,14 @@ class UsageWaiverTest {
     }
 
     @Test
-    void keepsTheRestOfDeviceThatWasDisplacedWhileCurtailed() {
+    void keepsTheRestOfDeviceThatFormatVersion3DisplacedWhileCurtailed() {
         region.deliverEvent(createSpec("running", 1).setPriority(-1));
         region.addDevices("running", 2);
         region.applyChange(change -> change.setPutProgram(Program.newBuilder().setName("standard")));
-        addDevices(BEGIN_MILLIS, 2);
+        region.applyEntry(entry -> entry.setFormatVersion(3)
+                .setRound(region.planRound("E1", RoaringBitmap.bitmapOf(2), new RoaringBitmap())
+                        .setNotBeforeMillis(BEGIN_MILLIS)));
+        assertThat(region.getDesiredState(2).eventId()).isEqualTo("E1");
         region.advanceBy(Duration.ofMinutes(1));
         cancelEvent();
         confirmState(2);

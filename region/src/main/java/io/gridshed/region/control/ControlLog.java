@@ -2,8 +2,10 @@ package io.gridshed.region.control;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
@@ -43,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * Everything that one node appends to its region's control log, and when it may acknowledge it.
  *
  * <p>The class has no thread and no socket of its own, so a simulation can run it. Its owner calls
- * {@link #runMaintenance} periodically from one thread. Any thread may call the other methods, and none blocks.
+ * {@link #runMaintenance} periodically from one thread. Any thread may call the other methods. No public one blocks.
  */
 public final class ControlLog implements ControlPlane {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLog.class);
@@ -55,6 +57,7 @@ public final class ControlLog implements ControlPlane {
     private final ReplicatedLog log;
     private final RegionStateMachine state;
     private final RegionClock clock;
+    private final RegionObservations observations;
     private final EffectTracker effects;
     private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
@@ -71,6 +74,7 @@ public final class ControlLog implements ControlPlane {
         this.log = log;
         this.state = state;
         this.clock = clock;
+        this.observations = observations;
         effects = new EffectTracker(state, observations, timeSource);
         sequenceGate = new SequenceGate(
                 change -> appendEntry(entry -> entry.setRegistryChange(change)),
@@ -238,7 +242,24 @@ public final class ControlLog implements ControlPlane {
                 && state.getRegistry().isOwned(deviceIndex);
     }
 
-    /** Fetches the confirmations that acknowledgements await. Unlike the other methods, it blocks. */
+    /**
+     * Commits the waivers that are due, and returns {@code result} with transfer records that include them. A record is
+     * written before its device can confirm the release. Call it when the release is in effect; it blocks.
+     */
+    ControlResult applyWaivers(ControlResult result) {
+        if (!UsageWaivers.hasWaivableCharges(result.getTransferRecordsList())) {
+            return result;
+        }
+        UsageWaivers.planWaivers(observations, this::getRegionTimeMillis)
+                .forEach(waiver -> appendUsageWaiver(waiver).join());
+        return result.toBuilder()
+                .clearTransferRecords()
+                .addAllTransferRecords(Lists.transform(
+                        result.getTransferRecordsList(), record -> UsageWaivers.removeWaivedCharges(state, record)))
+                .build();
+    }
+
+    /** Fetches the confirmations that acknowledgements await. It blocks. */
     void fetchConfirmations() {
         effects.fetchConfirmations();
     }

@@ -108,7 +108,9 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
 
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
-        sendResponse(observer, () -> control.applyRegistryChange(change).join());
+        sendResponse(
+                observer,
+                () -> control.applyWaivers(control.applyRegistryChange(change).join()));
     }
 
     @Override

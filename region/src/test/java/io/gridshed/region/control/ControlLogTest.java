@@ -20,6 +20,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
@@ -179,6 +180,32 @@ class ControlLogTest {
         observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
         advanceTime(Duration.ZERO);
         assertThat(acknowledgement).isCompletedWithValueMatching(result -> result.getTransferRecordsCount() == 1);
+    }
+
+    @Test
+    void transfersNoChargeOfDeviceThatConfirmsItsReleaseBeforeScheduledBegin() {
+        long beginMillis = control.getRegionTimeMillis() + 200_000;
+        control.applyRegistryChange(createEnrollment(3, 4)).join();
+        control.deliverEvent(createSpec("E2", beginMillis)).join();
+        control.appendRound(createFirstRound("E2", 2, 3).toBuilder()
+                        .setNotBeforeMillis(beginMillis)
+                        .build())
+                .join();
+        var acknowledgement = control.applyRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(4)
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d2").addDeviceIds("d3"))
+                .build());
+        observations.local().recordConfirmation(2, state.getShadows().getIndex(2));
+        advanceTime(EffectTracker.TRANSIT_TIMEOUT);
+
+        List<TransferRecord> records =
+                control.applyWaivers(acknowledgement.join()).getTransferRecordsList();
+
+        assertThat(records).extracting(TransferRecord::getSeasonEventCount).containsExactly(0, 1);
+        assertThat(records)
+                .extracting(record -> record.getLastReleaseMillis() > 0)
+                .containsExactly(false, true);
     }
 
     @Test

@@ -1,0 +1,238 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.END_MILLIS;
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createRegion;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Checks program usage where displacements, ramps, moves and season starts meet. */
+class ProgramUsageTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long BEGIN_MILLIS = START_MILLIS + 4 * MINUTE_MILLIS;
+    private static final long LIMIT_MILLIS = 5 * MINUTE_MILLIS;
+
+    private final RegionFixture north = createRegion(1, 2);
+    private final RegionFixture south = createRegion(2, 0);
+
+    @Test
+    void leavesACurtailedDeviceWithItsEventUntilTheScheduledOneBegins() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        north.startEvent("running", 0);
+
+        scheduleEvent("emergency", 95, 0, 1);
+        assertThat(north.getDesiredState(0).eventId()).isEqualTo("running");
+        assertThat(north.getDesiredState(1).eventId()).isEqualTo("emergency");
+
+        north.advanceTo(BEGIN_MILLIS);
+        north.addDevices("emergency", 0);
+        assertThat(north.getDesiredState(0).eventId()).isEqualTo("emergency");
+    }
+
+    @Test
+    void releasesUnstartedDevicesAtOnceDespiteARamp() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        scheduleEvent("E1", 50, 0, 1);
+
+        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(5 * MINUTE_MILLIS));
+        applyWaiver("E1", 0);
+
+        assertThat(north.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
+        assertThat(north.state.getRegistry().getSeasonEventCount(0)).isZero();
+        assertThat(findEligibleDevices()).containsExactly(0);
+    }
+
+    @Test
+    void startsNoRestForADeviceThatOneScheduledEventTookFromAnother() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        scheduleEvent("E1", 50, 0, 1);
+        scheduleEvent("E2", 70, 0, 1);
+        assertThat(north.getEvent("E2").assignedDevices()).containsExactly(0, 1);
+
+        north.deliverEvent(createSpec("E2", 2).setIsCancelled(true));
+        applyWaiver("E1", 0);
+        applyWaiver("E2", 0);
+
+        assertThat(findEligibleDevices()).containsExactly(0);
+    }
+
+    @Test
+    void keepsTheDurationLimitOfADeviceThatIsTakenFromARamp() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS).setMinRestMillis(DAY_MILLIS));
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(7 * MINUTE_MILLIS));
+
+        north.deliverEvent(createSpec("emergency", 1).setPriority(95));
+        north.addDevices("emergency", 0);
+
+        assertThat(north.getDesiredState(0).eventId()).isEqualTo("emergency");
+        assertThat(north.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+    }
+
+    @Test
+    void takesNoRestingDeviceFromARampThatBeganAfterItsRestoreTime() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        north.startEvent("E1", 0, 1);
+        north.advanceTo(Math.min(
+                north.state.getShadows().getCurtailmentEndMillis(0),
+                north.state.getShadows().getCurtailmentEndMillis(1)));
+        List<Integer> curtailed = north.streamDeviceIndexes()
+                .filter(index -> north.state.getShadows().getCurtailmentEndMillis(index) > north.nowMillis)
+                .boxed()
+                .toList();
+        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(7 * MINUTE_MILLIS));
+
+        north.deliverEvent(createSpec("emergency", 1).setPriority(95).setEndMillis(END_MILLIS + DAY_MILLIS));
+        north.addDevices("emergency", 0, 1);
+
+        assertThat(north.getCurtailedDevices()).hasSize(1).isEqualTo(curtailed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheDurationLimitAndTheChargeThroughAMove(boolean isEventDeliveredFirst) {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS).setMaxEventsPerSeason(1));
+        north.startEvent("E1", 0, 1);
+        if (isEventDeliveredFirst) {
+            south.deliverEvent(createSpec("E1", 1));
+        }
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        adoptDevices(releaseDevices("d0", "d1"));
+        south.state.restoreSnapshot(south.state.captureSnapshot().toList().iterator());
+        south.deliverEvent(createSpec("E1", 1));
+
+        south.addDevices("E1", 0);
+        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
+
+        south.advanceTo(START_MILLIS + LIMIT_MILLIS);
+        south.addDevices("E1", 0, 1);
+        assertThat(south.getCurtailedDevices()).isEmpty();
+    }
+
+    @Test
+    void countsOnlyTheEventsAfterACorrectedSeasonStart() {
+        putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        north.startEvent("E2", 1);
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+
+        putSeasonStart(START_MILLIS - 39 * DAY_MILLIS);
+        assertThat(listSeasonCounts(north)).containsExactly(1, 1);
+        putSeasonStart(START_MILLIS + 1);
+        assertThat(listSeasonCounts(north)).containsExactly(0, 1);
+        putSeasonStart(START_MILLIS - DAY_MILLIS);
+        assertThat(listSeasonCounts(north)).containsExactly(1, 1);
+    }
+
+    @Test
+    void keepsTheCountOfAnAdoptedDeviceThroughACorrectedSeasonStart() {
+        putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
+        north.startEvent("E1", 0);
+        adoptDevices(releaseDevices("d0", "d1"));
+
+        putSeasonStart(START_MILLIS - 39 * DAY_MILLIS);
+
+        assertThat(listSeasonCounts(south)).containsExactly(1, 0);
+    }
+
+    @Test
+    void countsAnEventThatWasSelectedBeforeTheSeasonInWhichItBegins() {
+        putSeasonStart(BEGIN_MILLIS);
+        scheduleEvent("E1", 50, 0);
+
+        north.advanceTo(BEGIN_MILLIS);
+
+        assertThat(listSeasonCounts(north)).containsExactly(1, 0);
+    }
+
+    @Test
+    void startsASeasonThatIsBroughtForward() {
+        putSeasonStart(START_MILLIS - 345 * DAY_MILLIS);
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+        putSeasonStart(north.nowMillis + 20 * DAY_MILLIS);
+        assertThat(listSeasonCounts(north)).containsExactly(1, 0);
+
+        putSeasonStart(north.nowMillis);
+
+        assertThat(listSeasonCounts(north)).containsExactly(0, 0);
+    }
+
+    @Test
+    void resetsTheCountOfADeviceThatWasInNoRegionAtTheSeasonStart() {
+        north.startEvent("E1", 0);
+        List<TransferRecord> records = releaseDevices("d0");
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+        south.advanceTo(north.nowMillis);
+        putSeasonStart(north.nowMillis);
+        putSeasonStart(north.nowMillis + 365 * DAY_MILLIS);
+
+        adoptDevices(records);
+
+        assertThat(listSeasonCounts(south)).containsExactly(0);
+    }
+
+    private void scheduleEvent(String eventId, int priority, int... deviceIndexes) {
+        north.deliverEvent(createSpec(eventId, 1).setStartMillis(BEGIN_MILLIS).setPriority(priority));
+        north.applyRound(north.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
+                .setNotBeforeMillis(BEGIN_MILLIS));
+    }
+
+    private void applyWaiver(String eventId, int deviceIndex) {
+        north.applyEntry(entry -> entry.setUsageWaiver(UsageWaiverEntry.newBuilder()
+                .setEventId(eventId)
+                .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(deviceIndex)))
+                .setObservedLogIndex(north.state.getAppliedIndex())
+                .setObservedMillis(north.nowMillis)));
+    }
+
+    private List<TransferRecord> releaseDevices(String... deviceIds) {
+        return north.applyChange(change ->
+                        change.setReleaseDevices(ReleaseDevices.newBuilder().addAllDeviceIds(List.of(deviceIds))))
+                .getTransferRecordsList();
+    }
+
+    private void adoptDevices(List<TransferRecord> records) {
+        south.advanceTo(north.nowMillis);
+        south.applyChange(change ->
+                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addAllRecords(records)));
+    }
+
+    private void putSeasonStart(long startMillis) {
+        putProgram(Program.newBuilder().setSeasonStartMillis(startMillis));
+    }
+
+    private void putProgram(Program.Builder program) {
+        List.of(north, south)
+                .forEach(region -> region.applyChange(change -> change.setPutProgram(program.setName("standard"))));
+    }
+
+    private RoaringBitmap findEligibleDevices() {
+        return north.state.findEligibleDevices(
+                createSpec("next", 1).setPriority(95).build(), north.nowMillis);
+    }
+
+    private static List<Integer> listSeasonCounts(RegionFixture region) {
+        return region.streamDeviceIndexes()
+                .mapToObj(region.state.getRegistry()::getSeasonEventCount)
+                .toList();
+    }
+}
