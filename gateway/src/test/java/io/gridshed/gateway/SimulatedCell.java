@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Three gateways and real agents, on one simulated clock and a network with loss, duplication and log-normal delay. */
@@ -80,6 +81,9 @@ final class SimulatedCell {
 
     /** Whether nodes that start from now on record their requests until they have caught up. */
     boolean defersStartupRequests;
+
+    /** Gets every datagram that a node writes, without loss or delay. */
+    Consumer<byte[]> datagramListener = _ -> {};
 
     double lossProbability;
     double duplicationProbability = 0.02;
@@ -251,6 +255,7 @@ final class SimulatedCell {
 
         /** It ignores the write deadline, so that tests observe what the core itself decides to send. */
         private void sendDatagram(byte[] array, int length, PeerAddress destination, long writeDeadlineNanos) {
+            datagramListener.accept(Arrays.copyOf(array, length));
             long connectionId = runtime.readConnectionId(array, 0, length);
             if (connectionId < 0
                     || connectionId >= devices.size()

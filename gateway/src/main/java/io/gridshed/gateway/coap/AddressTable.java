@@ -31,6 +31,10 @@ final class AddressTable {
         }
     }
 
+    boolean hasAddress(int slot) {
+        return slot < entries.length && entries[slot] != 0;
+    }
+
     /** The slot must have an address. */
     void readAddress(int slot, PeerAddress target) {
         long entry = entries[slot];

@@ -196,7 +196,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                         deviceIndex,
                         checkedKeyGeneration,
                         message.getRequest(),
-                        message.isNewest() ? this : null,
+                        message.isNewest() || !shard.hasLink(slot) ? this : null,
                         exchange);
             }
             case UPLOAD -> {
@@ -221,8 +221,9 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         }
     }
 
+    /** A probe or a malformed request may have overtaken the device's first sync, and neither sets an address. */
     private void updateAddress(int slot, Exchange exchange) {
-        if (exchange.message.isNewest()) {
+        if (exchange.message.isNewest() || !addresses.hasAddress(slot)) {
             addresses.setAddress(slot, exchange.sender);
         }
     }

@@ -193,6 +193,8 @@ public final class GatewayShard implements Worker {
         if (link != null) {
             pushes.handleDeviceContact(slot);
             sessions.recordSync(slot, request, link, nowMillis);
+        } else {
+            sessions.recordContact(slot, nowMillis);
         }
         recorder.recordStatus(deviceIndex, request.status());
         ChunkView readings = request.readings();
@@ -200,6 +202,11 @@ public final class GatewayShard implements Worker {
                 ? 0
                 : syncReadings.addReadings(deviceIndex, slot, readings, request.isHeartbeat(), nowMillis);
         syncs.addRequest(deviceIndex, request, storedCount, responder, nowMillis);
+    }
+
+    /** Returns whether a sync of the device at {@code slot} has told this shard where to push. */
+    public boolean hasLink(int slot) {
+        return sessions.getLink(slot) != null;
     }
 
     /** Answers after {@code delayMillis}, unless the device has sent another probe by then. */

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.udp;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
@@ -11,12 +12,17 @@ import io.gridshed.protocol.coap.Coap;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.ThreadPriorities;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives one worker and its socket. It runs without pause while there is work, and otherwise sleeps by its {@link
  * PollSchedule} whatever arrives, because a wake-up per datagram costs more than the datagram.
  */
 final class WorkerThread implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerThread.class);
+    private static final double FAILURE_LOGS_PER_SECOND = 0.1;
+
     /** A thread reads more than it processes per pass, so that a burst waits in the queues and not in the socket. */
     private static final int MAX_READS_PER_PASS = 4;
 
@@ -32,6 +38,7 @@ final class WorkerThread implements AutoCloseable {
     private final PollSchedule schedule;
     private final GatewayCounters counters;
     private final Thread thread;
+    private final RateLimiter failureLogLimiter = RateLimiter.create(FAILURE_LOGS_PER_SECOND);
     private volatile boolean hasCommandChange;
     private volatile boolean isClosed;
     private long receivedCount;
@@ -53,7 +60,11 @@ final class WorkerThread implements AutoCloseable {
             if (length > Coap.MAX_DATAGRAM_LENGTH) {
                 counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
             } else {
-                input.receiveDatagram(array, length, sender);
+                try {
+                    input.receiveDatagram(array, length, sender);
+                } catch (RuntimeException e) {
+                    reportFailure(e);
+                }
             }
         };
         thread = Thread.ofPlatform()
@@ -92,7 +103,7 @@ final class WorkerThread implements AutoCloseable {
 
     private void runPass() {
         boolean isSocketDrained = readSocket();
-        boolean hasWork = worker.runOnce();
+        boolean hasWork = runWorker();
         flushSocket();
         if (hasCommandChange) {
             hasCommandChange = false;
@@ -100,6 +111,23 @@ final class WorkerThread implements AutoCloseable {
         }
         if (isSocketDrained && !hasWork) {
             LockSupport.parkNanos(schedule.computeSleepNanos(System.nanoTime(), receivedCount + countedSentCount));
+        }
+    }
+
+    /** A worker takes each message from its queue before it handles it, so an exception loses that message alone. */
+    private boolean runWorker() {
+        try {
+            return worker.runOnce();
+        } catch (RuntimeException e) {
+            reportFailure(e);
+            return true;
+        }
+    }
+
+    private void reportFailure(RuntimeException failure) {
+        counters.incrementCount(GatewayCounter.MESSAGES_FAILED);
+        if (failureLogLimiter.tryAcquire()) {
+            LOG.error("Dropped a device's message after an exception", failure);
         }
     }
 
