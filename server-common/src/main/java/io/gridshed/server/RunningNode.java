@@ -3,6 +3,7 @@ package io.gridshed.server;
 import com.google.common.io.Closer;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.auth.AuditRecorder;
+import io.gridshed.server.auth.TokenRevocations;
 import io.gridshed.server.http.HttpServer;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.log.LogRoutes;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /** The started subsystems of one node. Closing it stops them in reverse order. */
 public final class RunningNode implements Closeable {
@@ -31,13 +31,9 @@ public final class RunningNode implements Closeable {
      * What the subsystems contribute to the node's operator API.
      *
      * @param logs by {@link io.gridshed.server.node.LogKind#getLogName}
-     * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
      */
     public record OperatorApi(
-            List<Route> routes,
-            Map<String, ReplicatedLog> logs,
-            AuditRecorder audit,
-            Predicate<String> isTokenRevoked) {}
+            List<Route> routes, Map<String, ReplicatedLog> logs, AuditRecorder audit, TokenRevocations revocations) {}
 
     private RunningNode() {}
 
@@ -65,6 +61,6 @@ public final class RunningNode implements Closeable {
         closer.register(tasks::close);
         OfflineActions.startRecorder(tasks, context.dataDirectory(), api.audit());
         NodeMetrics.registerMetrics(context, api.logs());
-        closer.register(HttpServer.startServer(context, api.logs(), api.isTokenRevoked(), routes)::close);
+        closer.register(HttpServer.startServer(context, api.logs(), api.revocations(), routes)::close);
     }
 }

@@ -91,7 +91,7 @@ public final class OpenAdr implements AutoCloseable {
     private void startParts(Duration deliveryTimeout, TokenService tokens) {
         var events = new ServedEvents(replica, store, dispatcher, deliveryTimeout);
         routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports)).createRoutes());
-        routes.addAll(new TokenEndpoint(context, tokens::isTokenRevoked).createRoutes());
+        routes.addAll(new TokenEndpoint(context, tokens::isTokenRevokedAfterBarrier).createRoutes());
         scheduleTask("steps", "", STEP_CHECK_INTERVAL, this::applySteps);
         if (settings.servers().isEmpty()) {
             // Every center exports the metrics of the alert rules.

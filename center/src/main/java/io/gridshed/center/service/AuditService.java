@@ -13,6 +13,7 @@ import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.core.center.AuditLog;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.http.SearchText;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -45,7 +46,7 @@ public final class AuditService {
         String requestId = caller.requestId() + "/" + Hashing.sha256().hashString(content, UTF_8);
         new RequestRunner(replica)
                 .commitRequest(
-                        new Caller(caller.principal(), requestId),
+                        new Caller(caller.principal(), requestId, caller.tokenId()),
                         action,
                         arguments,
                         request -> request.setIsRepeatable(true));
@@ -95,14 +96,34 @@ public final class AuditService {
         writer.close();
     }
 
+    /** Returns who sent {@code requestId} to the center. Its decision does not say that before format version 4. */
+    String findPrincipal(String requestId) {
+        Stream<AuditRecord> records = Stream.iterate(0, index -> index + READ_BATCH_SIZE)
+                .map(index -> replica.readState(state -> readRecords(state.getAuditLog(), index)))
+                .takeWhile(batch -> !batch.isEmpty())
+                .flatMap(List::stream);
+        return ScanThrottle.filterStream(
+                        records,
+                        record -> record.getRequestId().equals(requestId)
+                                && record.getSite().equals(CenterState.CENTER_SITE))
+                .map(AuditRecord::getPrincipal)
+                .findFirst()
+                .orElse("");
+    }
+
+    private static List<AuditRecord> readRecords(AuditLog log, int startIndex) {
+        return log.listRecords(Math.min(startIndex, log.countRecordsUpTo(Long.MAX_VALUE)), READ_BATCH_SIZE);
+    }
+
     private Stream<AuditEntry> streamEntries(long cursor, boolean isNewestFirst, SearchText search, Role role) {
-        return Stream.iterate(
+        Stream<RecordWithSubjects> records = Stream.iterate(
                         replica.readCurrentState(state -> readBatch(state, cursor, isNewestFirst, role)),
                         batch -> !batch.isEmpty(),
                         batch -> replica.readState(state ->
                                 readBatch(state, batch.getLast().record().getSequence(), isNewestFirst, role)))
-                .flatMap(List::stream)
-                .flatMap(action -> action.findMatch(search, role).stream());
+                .flatMap(List::stream);
+        return ScanThrottle.filterStream(records.map(action -> action.findMatch(search, role)), Optional::isPresent)
+                .flatMap(Optional::stream);
     }
 
     private static List<RecordWithSubjects> readBatch(

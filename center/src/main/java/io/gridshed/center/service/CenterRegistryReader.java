@@ -11,6 +11,7 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.region.proto.DeviceCommand;
 import io.gridshed.server.region.proto.RegionDeviceStatus;
 import io.gridshed.server.registry.RegionViews;
@@ -86,7 +87,7 @@ final class CenterRegistryReader implements RegistryReader {
         SetMultimap<String, String> pendingRegions =
                 replica.readState(state -> state.getOutbox().findPendingRestrictions());
         return Page.collectPage(
-                records.filter(record -> filter.test(record.getRestriction())),
+                ScanThrottle.filterStream(records, record -> filter.test(record.getRestriction())),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(

@@ -37,8 +37,9 @@ final class RequestBatcher {
             Thread.startVirtualThread(this::drainQueue);
         }
         Futures.awaitResult(submission.commit());
+        // Only the request of a revoked token leaves no decision.
         return replica.readState(state -> state.findDecision(request.getRequestId()))
-                .orElseThrow();
+                .orElse(Decision.newBuilder().setIsTokenRevoked(true).build());
     }
 
     /** Returns whether the caller has to start {@link #drainQueue}. */

@@ -21,6 +21,7 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.server.auth.Authenticator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -68,11 +69,16 @@ public final class RequestRunner {
                     .setRequestId(caller.requestId())
                     .setFingerprint(fingerprint)
                     .setPrincipal(caller.principal())
+                    .setTokenId(caller.tokenId())
                     .setAction(action)
                     .setDetail(Ascii.truncate(detail, MAX_DETAIL_LENGTH, "..."));
             return appendRequest(request, setOperation);
         });
-        if (!decision.getFingerprint().equals(fingerprint)) {
+        if (decision.getIsTokenRevoked()) {
+            throw Authenticator.createRefusal();
+        }
+        // The principal comes first, so that another one cannot tell a right guess of the arguments from a wrong one.
+        if (!belongsToCaller(decision, caller) || !decision.getFingerprint().equals(fingerprint)) {
             throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
                     "The idempotency key '%s' was used for a different request".formatted(caller.requestId()));
         }
@@ -80,6 +86,17 @@ public final class RequestRunner {
             throw createRefusal(decision, decision.getRefusal(), decision.getRefusedRegionsList());
         }
         return decision;
+    }
+
+    /** The center's own keys belong to no principal. */
+    private boolean belongsToCaller(Decision decision, Caller caller) {
+        if (caller.tokenId().isEmpty()) {
+            return true;
+        }
+        String principal = decision.getPrincipal().isEmpty()
+                ? new AuditService(replica).findPrincipal(decision.getRequestId())
+                : decision.getPrincipal();
+        return principal.equals(caller.principal());
     }
 
     /** Records an action that changes no state in the audit log, under a key of its own. */

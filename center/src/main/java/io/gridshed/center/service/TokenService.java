@@ -42,6 +42,12 @@ public final class TokenService {
                 .isPresent();
     }
 
+    /** Tests against the center's committed state. */
+    public boolean isTokenRevokedAfterBarrier(String tokenId) {
+        replica.awaitBarrier();
+        return isTokenRevoked(tokenId);
+    }
+
     /** The token is valid at every node at once, since a node needs only the cluster's secret to verify it. */
     public TokenDetails issueToken(Caller caller, TokenRequest request) {
         var claims = new Principal(

@@ -14,6 +14,7 @@ import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EarlierResults;
@@ -224,12 +225,19 @@ public final class CenterState {
         if (earlier != null) {
             return earlier;
         }
+        if (!request.getTokenId().isEmpty()
+                && policies.findToken(request.getTokenId())
+                        .filter(TokenRecord::getIsRevoked)
+                        .isPresent()) {
+            return Decision.newBuilder().setIsTokenRevoked(true).build();
+        }
         Decision outcome = request.hasOpenadrChange()
                 ? openAdr.applyChange(request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis)
                 : applyOperation(request, nowMillis);
         Decision decision = outcome.toBuilder()
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
+                .setPrincipal(entryVersion >= 4 ? request.getPrincipal() : "")
                 .build();
         // Any other action has a random key that no client knows, so it is never replayed.
         if (request.getIsRepeatable()

@@ -33,6 +33,10 @@ final class LocalActionApplier {
      */
     ControlResult applyAction(LocalAction action) {
         Optional<LocalAuditRecord> earlier = data.auditLog.findRecord(action.getRequestId());
+        if (earlier.isEmpty() && data.revokedTokenIds.contains(action.getTokenId())) {
+            return context.createRejection(
+                    Rejection.REJECTION_TOKEN_REVOKED, "token_id=" + action.getTokenId() + " is revoked");
+        }
         List<String> unownedIds = new ArrayList<>();
         data.findOwnedDevices(action.getAddRestriction().getDeviceIdsList(), unownedIds::add);
         if (earlier.isEmpty() && !unownedIds.isEmpty()) {
@@ -48,7 +52,7 @@ final class LocalActionApplier {
     private LocalAuditRecord applyNewAction(LocalAction action) {
         LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
                 .setTimeMillis(context.timeMillis())
-                .setAction(action);
+                .setAction(action.toBuilder().clearTokenId());
         switch (action.getActionCase()) {
             case CANCEL -> {
                 LocalCancel cancel = cancelEvents(action.getCancel());

@@ -37,6 +37,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.server.auth.Authenticator;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
@@ -264,6 +265,9 @@ public final class LocalOperations {
         if (result.getRejection() == Rejection.REJECTION_UNKNOWN_DEVICE) {
             throw ProblemType.NOT_FOUND.createException(result.getDetail());
         }
+        if (result.getRejection() == Rejection.REJECTION_TOKEN_REVOKED) {
+            throw Authenticator.createRefusal();
+        }
         if (result.getRejection() != Rejection.REJECTION_NONE) {
             throw new InvalidInputException(result.getDetail());
         }
@@ -273,7 +277,7 @@ public final class LocalOperations {
         if (recorded.getCancel().getIsForAllEvents()) {
             recorded.getCancelBuilder().clearEventIds();
         }
-        if (!recorded.build().equals(action.build())) {
+        if (!recorded.build().equals(action.clone().clearTokenId().build())) {
             throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
                     "The idempotency key " + action.getRequestId() + " was used for a different request");
         }

@@ -9,6 +9,7 @@ import io.gridshed.client.operator.Exemption;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
@@ -70,10 +71,12 @@ final class LocalRegistryReader implements RegistryReader {
         control.startReadBarrier().join();
         String afterId = Strings.nullToEmpty(page.cursor());
         return Page.collectPage(
-                state.streamRestrictions()
-                        .dropWhile(restriction -> restriction.getRestrictionId().compareTo(afterId) <= 0)
-                        .flatMap(restriction -> findLocalPart(restriction).stream())
-                        .filter(filter),
+                ScanThrottle.filterStream(
+                        state.streamRestrictions()
+                                .dropWhile(restriction ->
+                                        restriction.getRestrictionId().compareTo(afterId) <= 0)
+                                .flatMap(restriction -> findLocalPart(restriction).stream()),
+                        filter),
                 page.limit(),
                 Restriction::getRestrictionId,
                 restriction -> RegionViews.describeRestriction(restriction, null, List.of()));

@@ -115,7 +115,8 @@ final class LocalRoutes {
     private static LocalAction.Builder createAction(Request request) {
         return LocalAction.newBuilder()
                 .setRequestId(request.getIdempotencyKey())
-                .setPrincipal(request.getPrincipal().name());
+                .setPrincipal(request.getPrincipal().name())
+                .setTokenId(request.getPrincipal().tokenId());
     }
 
     private static int getAfterRoundNumber(Request request) {

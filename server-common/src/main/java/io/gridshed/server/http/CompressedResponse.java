@@ -18,10 +18,12 @@ final class CompressedResponse extends OutputStream {
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Context exchange;
+    private final OutputStream target;
     private @Nullable GZIPOutputStream output;
 
-    CompressedResponse(Context exchange) {
+    CompressedResponse(Context exchange, OutputStream target) {
         this.exchange = exchange;
+        this.target = target;
     }
 
     static boolean isAccepted(Context exchange) {
@@ -53,7 +55,7 @@ final class CompressedResponse extends OutputStream {
             exchange.header(HttpHeader.CONTENT_ENCODING.asString(), ENCODING)
                     .res()
                     .flushBuffer();
-            output = new FastGzipStream(exchange.res().getOutputStream());
+            output = new FastGzipStream(target);
         }
         return output;
     }

@@ -5,13 +5,16 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.node.ConnectionBudget;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.thread.Scheduler;
 
-/** Applies a {@link ConnectionBudget} to the TLS connections of the HTTPS port. */
+/** Applies a {@link ConnectionBudget} and {@link TransferDeadline}s to the TLS connections of the HTTPS port. */
 final class HttpConnections implements Connection.Listener {
     /** For the TLS handshake and the first request with a valid token. */
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(15);
@@ -22,8 +25,11 @@ final class HttpConnections implements Connection.Listener {
     private static final double UNRESERVED_FRACTION = 0.875;
 
     private final ConnectionBudget<EndPoint> budget;
+    private final TimeSource timeSource;
+    private final Map<EndPoint, TransferDeadline> deadlines = new ConcurrentHashMap<>();
 
     HttpConnections(TimeSource timeSource, Supplier<ConnectionBudget.Limits> limits) {
+        this.timeSource = timeSource;
         budget = new ConnectionBudget<>(limits, LOGIN_TIMEOUT, timeSource::getMonotonicNanos, EndPoint::close);
     }
 
@@ -31,6 +37,11 @@ final class HttpConnections implements Connection.Listener {
     void scheduleChecks(Scheduler scheduler) {
         scheduler.schedule(() -> scheduleChecks(scheduler), CHECK_INTERVAL);
         budget.closeExcessConnections();
+        deadlines.forEach((endPoint, deadline) -> {
+            if (deadline.isExpired()) {
+                endPoint.close(new TimeoutException("The client is silent or too slow"));
+            }
+        });
     }
 
     @Override
@@ -56,7 +67,15 @@ final class HttpConnections implements Connection.Listener {
         }
     }
 
+    /** Returns a deadline whose expiry closes the connection, until {@link #finishRequest}. */
+    TransferDeadline startDeadline(Context exchange) {
+        var deadline = new TransferDeadline(timeSource::getMonotonicNanos);
+        deadlines.put(getSocketEndPoint(exchange), deadline);
+        return deadline;
+    }
+
     void finishRequest(Context exchange) {
+        deadlines.remove(getSocketEndPoint(exchange));
         budget.markIdle(getSocketEndPoint(exchange));
     }
 

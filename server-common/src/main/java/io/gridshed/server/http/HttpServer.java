@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.google.common.io.ByteStreams;
-import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodePort;
@@ -15,8 +14,7 @@ import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.server.auth.Authenticator;
-import io.gridshed.server.auth.TokenAuthority;
+import io.gridshed.server.auth.TokenRevocations;
 import io.gridshed.server.console.ConsoleFiles;
 import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.server.node.NodeContext;
@@ -35,16 +33,21 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -59,22 +62,23 @@ import org.slf4j.event.Level;
 public final class HttpServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final ObjectWriter JSON_WRITER = Mappers.JSON.writerWithDefaultPrettyPrinter();
-    private static final String BEARER_PREFIX = "Bearer ";
     private static final long MIN_DISCARD_LIMIT_BYTES = 64 << 20;
     private static final int ACCEPT_QUEUE_LENGTH = 1024;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration BODY_QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Authenticator authenticator;
+    private final TokenGuard tokenGuard;
+    private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory(), BODY_QUEUE_TIMEOUT);
     private final MeterRegistry metrics;
     private final HttpConnections connections;
     private final Javalin javalin;
 
     private HttpServer(
             NodeContext context,
-            Authenticator authenticator,
+            TokenGuard tokenGuard,
             List<Route> routes,
             Supplier<ConnectionBudget.Limits> connectionLimits) {
-        this.authenticator = authenticator;
+        this.tokenGuard = tokenGuard;
         metrics = context.metrics();
         connections = new HttpConnections(context.timeSource(), connectionLimits);
         javalin = Javalin.create(config -> {
@@ -102,17 +106,13 @@ public final class HttpServer implements AutoCloseable {
      * Serves {@code routes}, those of {@link NodeRoutes} and the console on the node's HTTPS port.
      *
      * @param logs the node's replicated logs by name; the node is ready when they all are
-     * @param isTokenRevoked tests a token identifier against the node's own state, without blocking
      */
     public static HttpServer startServer(
-            NodeContext context,
-            Map<String, ReplicatedLog> logs,
-            Predicate<String> isTokenRevoked,
-            List<Route> routes) {
+            NodeContext context, Map<String, ReplicatedLog> logs, TokenRevocations revocations, List<Route> routes) {
         return startServer(
                 context,
                 logs,
-                isTokenRevoked,
+                revocations,
                 routes,
                 () -> context.node().isCenter()
                         ? ConnectionBudget.Limits.computeCenterLimits(ConnectionBudget.readOpenFileLimit())
@@ -122,16 +122,15 @@ public final class HttpServer implements AutoCloseable {
     static HttpServer startServer(
             NodeContext context,
             Map<String, ReplicatedLog> logs,
-            Predicate<String> isTokenRevoked,
+            TokenRevocations revocations,
             List<Route> routes,
             Supplier<ConnectionBudget.Limits> connectionLimits) {
-        var authority = new TokenAuthority(context.secrets().readTokenSecrets());
-        var authenticator = new Authenticator(authority, context.timeSource(), isTokenRevoked);
+        var tokenGuard = new TokenGuard(context, revocations, logs);
         var admission = new RequestAdmission(RunQueue::isCongested);
         List<Route> limitedRoutes = routes.stream().map(admission::limitRoute).toList();
         List<Route> allRoutes = new ArrayList<>(NodeRoutes.addTo(limitedRoutes, context, logs));
         allRoutes.addAll(ConsoleFiles.createRoutes());
-        var server = new HttpServer(context, authenticator, allRoutes, connectionLimits);
+        var server = new HttpServer(context, tokenGuard, allRoutes, connectionLimits);
         // Prometheus sees no increase in a series whose first sample is already 1.
         allRoutes.forEach(route -> server.registerTimer(route, 500));
         server.javalin.start();
@@ -187,30 +186,73 @@ public final class HttpServer implements AutoCloseable {
         exchange.header("X-Content-Type-Options", "nosniff")
                 .header("Cache-Control", "no-store")
                 .header("Content-Security-Policy", ConsoleFiles.CONTENT_SECURITY_POLICY);
+        TransferDeadline deadline = connections.startDeadline(exchange);
         long maxDiscardedBytes = 0;
         try {
-            var request = new Request(exchange, route, authorizeRequest(route, exchange));
-            connections.startRequest(exchange, route);
+            Principal principal = tokenGuard.authorizeRequest(route, exchange);
+            if (principal != null) {
+                connections.startRequest(exchange, route);
+            }
             maxDiscardedBytes = Math.max(route.maxBodyBytes(), MIN_DISCARD_LIMIT_BYTES);
             checkQueryParameters(route, exchange);
             exchange.contentType(route.responseContent().mediaType());
-            writeResponse(route, request, exchange);
+            handleRequest(route, exchange, principal, deadline);
         } catch (IOException | RuntimeException e) {
-            discardBody(exchange, maxDiscardedBytes);
+            discardBody(exchange, deadline, maxDiscardedBytes);
             sendProblem(e, exchange);
+        } finally {
+            connections.finishRequest(exchange);
         }
-        connections.finishRequest(exchange);
         sample.stop(registerTimer(route, exchange.statusCode()));
     }
 
+    /**
+     * A body that fits in memory is complete before the handler takes a permit. The token is confirmed after the body,
+     * since its client could otherwise choose the content after the revocation.
+     */
+    private void handleRequest(Route route, Context exchange, @Nullable Principal principal, TransferDeadline deadline)
+            throws IOException {
+        Runnable confirmToken = () -> tokenGuard.confirmToken(route, exchange, principal);
+        long contentLength = exchange.req().getContentLengthLong();
+        boolean isStreamed = route.maxBodyBytes() > Route.MAX_JSON_BODY_BYTES;
+        if (isStreamed) {
+            confirmToken.run();
+        }
+        InputStream input = route.method().equals("GET")
+                ? InputStream.nullInputStream()
+                : new LimitedBody(
+                        deadline.wrapInput(exchange.bodyInputStream()),
+                        contentLength,
+                        route.maxBodyBytes(),
+                        isStreamed ? confirmToken : () -> {});
+        if (isStreamed) {
+            writeResponse(route, exchange, input, principal, deadline);
+            return;
+        }
+        try (BodyBudget.Body body = bodyBudget.readBody(route, input, contentLength)) {
+            confirmToken.run();
+            writeResponse(route, exchange, new ByteArrayInputStream(body.bytes()), principal, deadline);
+        }
+    }
+
     /** Only CSV exports are large enough for the link to limit them. */
-    private static void writeResponse(Route route, Request request, Context exchange) throws IOException {
-        if (route.responseContent().mediaType().equals(MediaTypes.CSV) && CompressedResponse.isAccepted(exchange)) {
-            var body = new CompressedResponse(exchange);
+    private static void writeResponse(
+            Route route, Context context, InputStream input, @Nullable Principal principal, TransferDeadline deadline)
+            throws IOException {
+        context.attribute(JavalinExchange.BODY_ATTRIBUTE, input);
+        String mediaType = route.responseContent().mediaType();
+        // Jetty omits the chunks on a closing connection, and without the last one a client cannot detect a cut.
+        if (!mediaType.equals(MediaTypes.JSON) && HttpVersion.HTTP_1_1.is(context.protocol())) {
+            context.header(HttpHeader.TRANSFER_ENCODING.asString(), HttpHeaderValue.CHUNKED.asString());
+        }
+        var request = new Request(context, route, principal);
+        OutputStream output = deadline.wrapOutput(context.res().getOutputStream());
+        if (mediaType.equals(MediaTypes.CSV) && CompressedResponse.isAccepted(context)) {
+            var body = new CompressedResponse(context, output);
             route.handler().handleRequest(request, body);
             body.finishBody();
         } else {
-            route.handler().handleRequest(request, exchange.res().getOutputStream());
+            route.handler().handleRequest(request, output);
         }
     }
 
@@ -225,31 +267,6 @@ public final class HttpServer implements AutoCloseable {
                 Integer.toString(statusCode));
     }
 
-    private @Nullable Principal authorizeRequest(Route route, Context exchange) {
-        Permission requiredPermission = route.requiredPermission();
-        if (requiredPermission == null) {
-            return null;
-        }
-        String header = exchange.header("Authorization");
-        if (header == null || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            throw ProblemType.UNAUTHENTICATED.createException("Send the header 'Authorization: Bearer TOKEN'");
-        }
-        Principal principal = authenticator
-                .authenticateToken(header.substring(BEARER_PREFIX.length()).strip())
-                .orElseThrow(() -> ProblemType.UNAUTHENTICATED.createException(
-                        "The token was not issued by this cluster, has expired or was revoked"));
-        if (!principal.role().hasPermission(requiredPermission)) {
-            throw ProblemType.FORBIDDEN.createException("%s %s requires one of roles=%s, but principal=%s has role=%s"
-                    .formatted(
-                            route.method(),
-                            route.path(),
-                            requiredPermission.listRoles(),
-                            principal.name(),
-                            principal.role()));
-        }
-        return principal;
-    }
-
     private static void checkQueryParameters(Route route, Context exchange) {
         for (String name : exchange.queryParamMap().keySet()) {
             if (!route.queryParameters().containsKey(name)) {
@@ -260,12 +277,12 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Closing a connection with unread data resets it, and a client that is still sending would lose the problem. */
-    private static void discardBody(Context exchange, long maxBytes) {
+    private static void discardBody(Context exchange, TransferDeadline deadline, long maxBytes) {
         if (exchange.req().getContentLengthLong() > maxBytes) {
             return;
         }
         try {
-            ByteStreams.exhaust(ByteStreams.limit(exchange.bodyInputStream(), maxBytes));
+            ByteStreams.exhaust(ByteStreams.limit(deadline.wrapInput(exchange.bodyInputStream()), maxBytes));
         } catch (IOException e) {
             LOG.debug("Cannot read the rest of {} {}", exchange.method(), exchange.path(), e);
         }

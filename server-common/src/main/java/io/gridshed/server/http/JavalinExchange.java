@@ -3,10 +3,14 @@ package io.gridshed.server.http;
 import io.javalin.http.Context;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An exchange of the HTTPS server. */
 record JavalinExchange(Context context) implements Exchange {
+    /** The request's attribute that has its body, which enforces the route's limit. */
+    static final String BODY_ATTRIBUTE = "gridshed.body";
+
     @Override
     public @Nullable String findHeader(String name) {
         return context.header(name);
@@ -24,7 +28,7 @@ record JavalinExchange(Context context) implements Exchange {
 
     @Override
     public InputStream openBody(long maxBytes) {
-        return new LimitedBody(context.bodyInputStream(), context.req().getContentLengthLong(), maxBytes);
+        return Objects.requireNonNull(context.attribute(BODY_ATTRIBUTE));
     }
 
     @Override

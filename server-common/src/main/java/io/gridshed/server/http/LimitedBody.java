@@ -9,11 +9,17 @@ import java.io.InputStream;
 /** A request body that fails as soon as it is known to exceed its limit. A failed read is the client's error too. */
 final class LimitedBody extends FilterInputStream {
     private final long maxBytes;
+    private final Runnable endCheck;
     private long byteCount;
+    private boolean hasPassedEndCheck;
 
-    /** @param contentLength the declared length, or -1 for a chunked body */
-    LimitedBody(InputStream body, long contentLength, long maxBytes) {
+    /**
+     * @param contentLength the declared length, or -1 for a chunked body
+     * @param endCheck runs before a read reports the end of the body, and may throw
+     */
+    LimitedBody(InputStream body, long contentLength, long maxBytes, Runnable endCheck) {
         super(body);
+        this.endCheck = endCheck;
         this.maxBytes = maxBytes;
         checkSize(contentLength, maxBytes);
     }
@@ -34,6 +40,10 @@ final class LimitedBody extends FilterInputStream {
         }
         byteCount += Math.max(readCount, 0);
         checkSize(byteCount, maxBytes);
+        if (readCount < 0 && !hasPassedEndCheck) {
+            endCheck.run();
+            hasPassedEndCheck = true;
+        }
         return readCount;
     }
 

@@ -14,6 +14,7 @@ import io.gridshed.client.operator.Exemption;
 import io.gridshed.client.operator.HomeDetails;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
+import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.http.SearchText;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
 import java.util.HashSet;
@@ -96,8 +97,9 @@ public final class RegistryRoutes {
         Predicate<String> isInSubstation = createFilter(request, "substation");
         Predicate<String> isOnFeeder = createFilter(request, "feeder");
         SearchText search = SearchText.fromRequest(request);
-        return registry.streamDevices(startIndex)
-                .filter(device -> isInRegion.test(device.region())
+        return ScanThrottle.filterStream(
+                registry.streamDevices(startIndex),
+                device -> isInRegion.test(device.region())
                         && isInSubstation.test(device.record().getSubstation())
                         && isOnFeeder.test(device.record().getFeeder())
                         && search.matchesAny(Stream.of(

@@ -1,0 +1,73 @@
+package io.gridshed.center.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.client.http.Problem;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.node.SystemTimeSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestRunnerTest {
+    private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
+    private final InMemoryLog log = new InMemoryLog(stateMachine);
+    private final CenterReplica replica =
+            CenterReplica.createReplica(stateMachine, log, SystemTimeSource.INSTANCE, List.of("north"));
+    private final RequestRunner runner = new RequestRunner(replica);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaysADecisionOnlyToItsPrincipal(boolean isFromVersion3) {
+        int formatVersion = isFromVersion3 ? 3 : CenterState.FORMAT.currentVersion();
+        var firstRunner = new RequestRunner(replica, request -> appendRequest(formatVersion, request));
+        Decision first = commitReason(firstRunner, new Caller("nurse", "key", "t-1"), "ventilator");
+
+        Caller other = new Caller("dispatcher", "key", "t-2");
+        assertThat(captureProblem(() -> commitReason(runner, other, "ventilator")))
+                .returns(422, Problem::status)
+                .isEqualTo(captureProblem(() -> commitReason(runner, other, "dialysis")));
+        assertThat(commitReason(runner, new Caller("nurse", "key", "t-3"), "ventilator"))
+                .isEqualTo(first);
+    }
+
+    @Test
+    void refusesATokenThatIsRevokedWhenItsRequestCommits() {
+        runner.commitRequest(new Caller("admin", "revoke"), "revoke", "", request -> request.setRevokeTokenId("t-1"));
+        var caller = new Caller("nurse", "key", "t-1");
+        var batchingRunner = new RequestRunner(replica, new RequestBatcher(replica)::commitRequest);
+
+        assertThat(captureProblem(() -> commitReason(runner, caller, "")).status())
+                .isEqualTo(401);
+        assertThat(captureProblem(() -> commitReason(batchingRunner, caller, ""))
+                        .status())
+                .isEqualTo(401);
+    }
+
+    private static Decision commitReason(RequestRunner runner, Caller caller, String reason) {
+        return runner.commitRequest(caller, "add_exemption", reason, request -> request.setIsRepeatable(true));
+    }
+
+    private Decision appendRequest(int formatVersion, OperatorRequest request) {
+        CenterEntry entry = CenterEntry.newBuilder()
+                .setFormatVersion(formatVersion)
+                .setRequest(request)
+                .build();
+        return CenterReplica.parseDecision(
+                log.appendEntry(entry.toByteArray()).join().result());
+    }
+
+    private static Problem captureProblem(Runnable request) {
+        return catchThrowableOfType(ProblemException.class, request::run).getProblem();
+    }
+}

@@ -1,0 +1,68 @@
+package io.gridshed.server.http;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.http.ProblemType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Bounds the bytes of the request bodies that a node holds in memory. Each permission has its own budget, so that no
+ * role can use up that of another's changes. Small bodies are bounded by the number of connections, and never wait.
+ */
+final class BodyBudget {
+    static final int MAX_FREE_BYTES = 32 << 10;
+
+    /** A body takes several times its size while it is parsed and committed, and six permissions have bodies. */
+    private static final int HEAP_DIVISOR = 64;
+
+    /** A body in memory. Closing it returns its bytes to the budget. */
+    record Body(byte[] bytes, Runnable releaseBytes) implements AutoCloseable {
+        @Override
+        public void close() {
+            releaseBytes.run();
+        }
+    }
+
+    private final Map<Optional<Permission>, Semaphore> freeBytesByPermission = new ConcurrentHashMap<>();
+    private final int budgetBytes;
+    private final Duration queueTimeout;
+
+    BodyBudget(long heapBytes, Duration queueTimeout) {
+        budgetBytes = Ints.saturatedCast(Math.max(heapBytes / HEAP_DIVISOR, 2 * Route.MAX_JSON_BODY_BYTES));
+        this.queueTimeout = queueTimeout;
+    }
+
+    /**
+     * Reads all of {@code input}, which enforces the limit of {@code route}, or fails with status 429.
+     *
+     * @param contentLength the declared length, or -1 for a chunked body
+     */
+    Body readBody(Route route, InputStream input, long contentLength) throws IOException {
+        byte[] prefix = input.readNBytes(MAX_FREE_BYTES + 1);
+        if (prefix.length <= MAX_FREE_BYTES) {
+            return new Body(prefix, () -> {});
+        }
+        int reservedBytes = Math.toIntExact(contentLength < 0 ? route.maxBodyBytes() : contentLength);
+        Semaphore freeBytes = freeBytesByPermission.computeIfAbsent(
+                Optional.ofNullable(route.requiredPermission()), _ -> new Semaphore(budgetBytes, /* fair= */ true));
+        if (!Uninterruptibles.tryAcquireUninterruptibly(freeBytes, reservedBytes, queueTimeout)) {
+            throw ProblemType.OVERLOADED.createException(
+                    "This node holds its limit of %d bytes of such requests. Retry, or send at most %d bytes."
+                            .formatted(budgetBytes, MAX_FREE_BYTES));
+        }
+        try {
+            return new Body(Bytes.concat(prefix, input.readAllBytes()), () -> freeBytes.release(reservedBytes));
+        } catch (IOException | RuntimeException e) {
+            freeBytes.release(reservedBytes);
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.gridshed.server.http;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the scans of all requests take turns on half of the processors. A virtual thread keeps its carrier until it
+ * blocks, so a few unthrottled scans would stop every other request, and the delivery of cancels.
+ */
+public final class ScanThrottle {
+    private static final int SLICE_LENGTH = 1000;
+    private static final Semaphore PERMITS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), /* fair= */ true);
+
+    private ScanThrottle() {}
+
+    /** Returns {@code source.filter(isMatch)}. It holds no permit while the caller consumes an element. */
+    public static <T> Stream<T> filterStream(Stream<T> source, Predicate<? super T> isMatch) {
+        Iterator<T> elements = source.iterator();
+        return Streams.stream(new AbstractIterator<List<T>>() {
+                    private boolean hasMore = true;
+                    private boolean isFirstSlice = true;
+
+                    @Override
+                    protected @Nullable List<T> computeNext() {
+                        if (!hasMore) {
+                            return endOfData();
+                        }
+                        if (!isFirstSlice) {
+                            Thread.yield();
+                        }
+                        isFirstSlice = false;
+                        List<T> matches = new ArrayList<>();
+                        hasMore = scanSlice(elements, isMatch, matches);
+                        return matches;
+                    }
+                })
+                .flatMap(List::stream);
+    }
+
+    /** Returns whether {@code elements} has more. */
+    private static <T> boolean scanSlice(Iterator<T> elements, Predicate<? super T> isMatch, List<T> matches) {
+        PERMITS.acquireUninterruptibly();
+        try {
+            for (int count = 0; count < SLICE_LENGTH && elements.hasNext(); count++) {
+                T element = elements.next();
+                if (isMatch.test(element)) {
+                    matches.add(element);
+                }
+            }
+            return elements.hasNext();
+        } finally {
+            PERMITS.release();
+        }
+    }
+}
