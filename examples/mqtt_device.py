@@ -22,6 +22,8 @@ HEATING_POWER_W = 4500
 SYNC_INTERVAL_MS = 25_000
 REPLY_TIMEOUT_MS = 5_000
 MAX_UPLOAD_COUNT_WITHOUT_CREDIT = 12
+# Keeps a payload below the limit of 64 KiB.
+MAX_UPLOAD_COUNT = 500
 BUFFER_DURATION_S = 48 * 3600
 
 
@@ -101,7 +103,11 @@ class Heater:
         self.state.save_to(self.state_file)
         if not is_release:
             self.curtailment = command
-        elif self.curtailment and self.is_curtailing:
+        elif (
+            self.curtailment
+            and self.is_curtailing
+            and self.curtailment["event_id"] == command["event_id"]
+        ):
             end_ms = min(self.curtailment["expires_at_ms"], command["release_at_ms"])
             self.curtailment["expires_at_ms"] = end_ms
         else:
@@ -154,13 +160,14 @@ class Heater:
 
     def create_upload(self, max_count: int) -> Message:
         """Returns the oldest readings, up to the first gap."""
-        first_ms = self.state.readings[0]["start_ms"]
+        readings = self.state.readings[: min(max_count, MAX_UPLOAD_COUNT)]
+        first_ms = readings[0]["start_ms"]
         return {
             "interval_s": self.interval_ms // 1000,
             "first_interval_start_ms": first_ms,
             "readings": [
                 {key: value for key, value in reading.items() if key != "start_ms"}
-                for index, reading in enumerate(self.state.readings[:max_count])
+                for index, reading in enumerate(readings)
                 if reading["start_ms"] == first_ms + index * self.interval_ms
             ],
         }
@@ -295,26 +302,47 @@ class Connection:
             self.schedule_upload(reply)
 
     def schedule_upload(self, credit: Message) -> None:
-        self.upload_due_ms = get_uptime_ms()
-        self.upload_count = len(self.heater.state.readings)
-        if self.upload_count > MAX_UPLOAD_COUNT_WITHOUT_CREDIT:
-            self.upload_count = credit["credit_reading_count"]
-            self.upload_due_ms += credit["credit_delay_ms"]
-            if self.upload_count == 0 and credit["credit_delay_ms"] > 0:
-                self.sync_due_ms = min(self.sync_due_ms, self.upload_due_ms)
-        if self.upload_count == 0:
+        due_ms, count = get_uptime_ms(), len(self.heater.state.readings)
+        if count == 0:
             self.upload_due_ms = math.inf
+        elif count > MAX_UPLOAD_COUNT_WITHOUT_CREDIT:
+            count = credit["credit_reading_count"]
+            due_ms += credit["credit_delay_ms"]
+            if count == 0 and credit["credit_delay_ms"] > 0:
+                self.sync_due_ms = min(self.sync_due_ms, due_ms)
+        if count > 0:
+            self.upload_count = count
+            self.upload_due_ms = min(self.upload_due_ms, due_ms)
 
     def publish_json(self, topic: str, message: Message) -> None:
         self.client.publish(self.prefix + topic, json.dumps(message))
 
 
+class NodeSelector:
+    """Tries each learned node twice, then those and the bootstrap nodes in turn."""
+
+    def __init__(self, bootstrap_nodes: list[str]) -> None:
+        self.bootstrap_nodes = random.sample(bootstrap_nodes, len(bootstrap_nodes))
+        self.learn_nodes(bootstrap_nodes)
+
+    def learn_nodes(self, nodes: list[str]) -> None:
+        self.nodes = random.sample(nodes, len(nodes))
+        self.attempt_count = 0
+
+    def select_node(self) -> str:
+        turn = self.attempt_count - 2 * len(self.nodes)
+        self.attempt_count += 1
+        if turn < 0:
+            return self.nodes[turn % len(self.nodes)]
+        nodes = self.nodes if turn % 2 else self.bootstrap_nodes
+        return nodes[turn // 2 % len(nodes)]
+
+
 def run_device(heater: Heater, credentials: Message, ca_file: str) -> None:
-    nodes: list[str] = []
+    selector = NodeSelector(credentials["bootstrap_nodes"].split())
     backoff_ms = 500
     while True:
-        nodes = nodes or credentials["bootstrap_nodes"].split()
-        address = nodes.pop(random.randrange(len(nodes)))
+        address = selector.select_node()
         connection = Connection(heater, credentials, ca_file)
         previous_sample = heater.clock_sample
         try:
@@ -322,7 +350,8 @@ def run_device(heater: Heater, credentials: Message, ca_file: str) -> None:
             logging.warning("the connection to %s has closed", address)
         except OSError as error:
             logging.warning("the connection to %s failed: %s", address, error)
-        nodes = connection.nodes or nodes
+        if connection.nodes:
+            selector.learn_nodes(connection.nodes)
         has_synced = heater.clock_sample != previous_sample
         max_backoff_ms = 5_000 if heater.curtailment else 20_000
         backoff_ms = 500 if has_synced else min(2 * backoff_ms, max_backoff_ms)

@@ -1,5 +1,6 @@
 """Tests the example's rules for commands and the lease, on a manual clock."""
 
+import json
 import math
 import tempfile
 import threading
@@ -7,7 +8,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from mqtt_device import Connection, Heater, Message
+from mqtt_device import Connection, Heater, Message, NodeSelector
 
 REGION_TIME_MS = 1_800_000_000_000
 
@@ -16,6 +17,7 @@ def create_command(index: int, action: str = "water_heater_shed") -> Message:
     return {
         "epoch": 1,
         "index": index,
+        "event_id": "E1",
         "action": action,
         "release_at_ms": 0,
         "not_before_ms": 0,
@@ -95,6 +97,42 @@ class HeaterTest(unittest.TestCase):
             connection.handle_message("down/readings", reply)
             self.assertEqual(self.heater.state.readings, [{"start_ms": REGION_TIME_MS}])
             self.assertEqual(connection.upload_due_ms == 0, rejection == "expired")
+
+    def test_follows_only_the_ramp_of_its_own_event(self) -> None:
+        self.heater.apply_command(create_command(8))
+        ramp = {"release_at_ms": REGION_TIME_MS + 300_000}
+        self.heater.apply_command(create_command(9, "release") | ramp)
+        self.assertTrue(self.heater.is_curtailing)
+
+        other_ramp = ramp | {"event_id": "E2"}
+        self.heater.apply_command(create_command(10, "release") | other_ramp)
+        self.assertFalse(self.heater.is_curtailing)
+
+    def test_keeps_an_upload_within_the_payload_limit(self) -> None:
+        reading = {"energy_wh": -9999, "curtailed_s": 300, "epoch": 2**62}
+        self.heater.state.readings = [
+            reading | {"start_ms": index * 300_000, "index": 2**62}
+            for index in range(2880)
+        ]
+        self.assertLess(len(json.dumps(self.heater.create_upload(2880))), 64 << 10)
+
+    def test_keeps_the_earlier_start_of_two_grants(self) -> None:
+        self.heater.state.readings = [{"start_ms": 0}] * 20
+        connection = self.create_connection()
+        for self.uptime_ms in (0, 25_000):
+            credit = {"credit_reading_count": 20, "credit_delay_ms": 40_000}
+            connection.schedule_upload(credit)
+        self.assertEqual(connection.upload_due_ms, 40_000)
+
+    def test_tries_learned_and_bootstrap_nodes_in_turn(self) -> None:
+        selector = NodeSelector(["a", "b"])
+        selector.learn_nodes(["x", "y", "z"])
+        addresses = [selector.select_node() for _ in range(60)]
+        self.assertEqual(set(addresses[:6]), {"x", "y", "z"})
+        self.assertEqual(set(addresses[-6:]), {"a", "b", "x", "y", "z"})
+
+        selector.learn_nodes(["x", "y", "z"])
+        self.assertEqual({selector.select_node() for _ in range(3)}, {"x", "y", "z"})
 
     def test_records_only_whole_intervals(self) -> None:
         for self.uptime_ms in range(0, 800_000, 1000):

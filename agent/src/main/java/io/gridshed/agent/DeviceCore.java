@@ -47,13 +47,6 @@ final class DeviceCore {
         this.nodeList = runtime.internNodeList(nodeList);
     }
 
-    /** Returns to the bootstrap nodes once every learned node has failed twice: they may all have been replaced. */
-    void recordNodeFailures(int consecutiveFailureCount) {
-        if (consecutiveFailureCount >= 2 * nodeList.getNodes().size()) {
-            nodeList = credentials.bootstrapNodes();
-        }
-    }
-
     DeviceStatus readStatus(long nowMillis) {
         DurableState durable = shadow.getDurableState();
         return new DeviceStatus(

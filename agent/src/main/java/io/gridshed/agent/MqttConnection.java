@@ -37,10 +37,12 @@ final class MqttConnection implements Transport {
     private final MqttBinding binding;
     private final KeepaliveSchedule keepalives;
     private final RetryPolicy retries;
+    private final BootstrapFallback fallback;
     private final Exchange exchange = new Exchange();
     private State state = State.STOPPED;
     private boolean hasCurrentState;
     private int nodeRank;
+    private boolean isAtBootstrapNode;
     private int nextRequestId;
 
     MqttConnection(DeviceCore core, MqttClient client, long nowMillis) {
@@ -48,6 +50,7 @@ final class MqttConnection implements Transport {
         this.client = client;
         this.binding = new MqttBinding(core.credentials.deviceId());
         this.retries = new RetryPolicy(core.shadow, nowMillis);
+        this.fallback = new BootstrapFallback(core);
         this.keepalives = new KeepaliveSchedule(core.runtime);
         // The reply to a request from before a reboot may arrive on the new connection, and must not match.
         this.nextRequestId = core.runtime.random.nextInt(Integer.MAX_VALUE);
@@ -83,6 +86,7 @@ final class MqttConnection implements Transport {
     public void restartExchanges(long nowMillis) {
         exchange.failedNodeCount = 0;
         nodeRank = 0;
+        fallback.resetTurns();
         closeConnection(nowMillis);
     }
 
@@ -113,9 +117,7 @@ final class MqttConnection implements Transport {
             return;
         }
         if (state == State.BACKING_OFF) {
-            NodeList nodeList = core.getNodeList();
-            nodeRank %= nodeList.getNodes().size();
-            NodeAddress node = nodeList.getRankedNode(core.credentials.deviceId(), nodeRank);
+            NodeAddress node = selectNode();
             state = State.CONNECTING;
             exchange.scheduleExchange(nowMillis + CONNECT_TIMEOUT_MILLIS);
             client.openConnection(node, core.credentials, binding.getDownlinkFilter());
@@ -144,9 +146,8 @@ final class MqttConnection implements Transport {
 
     void reconnectToNextNode(long nowMillis) {
         if (state == State.CONNECTING || state == State.SUBSCRIBED) {
-            nodeRank++;
+            nodeRank += isAtBootstrapNode ? 0 : 1;
             reconnectWithBackoff(nowMillis);
-            core.recordNodeFailures(exchange.failedNodeCount);
         }
     }
 
@@ -193,6 +194,7 @@ final class MqttConnection implements Transport {
                 retries.roundTrip.addSample(nowMillis - sentMillis);
                 hasCurrentState = true;
                 exchange.clearFailures();
+                fallback.resetTurns();
                 boolean needsSync = core.applySyncReply(current, sentMillis, nowMillis);
                 exchange.scheduleExchange(
                         needsSync
@@ -204,6 +206,7 @@ final class MqttConnection implements Transport {
             case SyncReply.Redirect redirect -> {
                 core.setNodeList(redirect.nodeList());
                 nodeRank = 0;
+                fallback.resetTurns();
                 reconnectWithBackoff(nowMillis);
             }
             case SyncReply.Unavailable unavailable -> {
@@ -219,6 +222,14 @@ final class MqttConnection implements Transport {
         }
     }
 
+    private NodeAddress selectNode() {
+        NodeAddress bootstrapNode = fallback.selectNode();
+        isAtBootstrapNode = bootstrapNode != null;
+        NodeList nodeList = core.getNodeList();
+        nodeRank %= nodeList.getNodes().size();
+        return bootstrapNode != null ? bootstrapNode : nodeList.getRankedNode(core.credentials.deviceId(), nodeRank);
+    }
+
     /** Returns whether the node has failed too often. */
     private boolean recordFailure() {
         exchange.failedAttemptCount++;
@@ -229,6 +240,12 @@ final class MqttConnection implements Transport {
     private void reconnectWithBackoff(long nowMillis) {
         exchange.failedNodeCount++;
         int maxDelayMillis = INITIAL_BACKOFF_MILLIS << Math.min(exchange.failedNodeCount, MAX_BACKOFF_EXPONENT);
+        if (core.shadow.holdsCurtailment()) {
+            // A cancel may be waiting (P4). After a timeout, the attempts are already further apart than that interval.
+            boolean hasTimedOut = nowMillis >= exchange.deadlineMillis;
+            maxDelayMillis = Math.min(
+                    maxDelayMillis, hasTimedOut ? 2 * INITIAL_BACKOFF_MILLIS : RetryPolicy.CURTAILED_INTERVAL_MILLIS);
+        }
         closeConnection(nowMillis + core.runtime.random.nextInt(1, maxDelayMillis));
     }
 

@@ -30,6 +30,10 @@ final class NodeLink extends Exchange {
 
     int candidateHelloNumber;
 
+    /** The last candidate from the node list, after which the next one is chosen. */
+    @Nullable
+    NodeAddress listedCandidateNode;
+
     /** Whether every outstanding sync names the node as the primary and carries the present status. */
     boolean hasPrimaryAttempts;
 
@@ -66,5 +70,6 @@ final class NodeLink extends Exchange {
     void clearFailures() {
         super.clearFailures();
         candidateNode = null;
+        listedCandidateNode = null;
     }
 }

@@ -20,6 +20,7 @@ final class NodeLinks {
 
     private final DeviceCore core;
     private final RetryPolicy retries;
+    private final BootstrapFallback fallback;
     private NodeLink[] links = new NodeLink[0];
     private NodeList nodeList;
     private int lastSessionNumber;
@@ -34,6 +35,7 @@ final class NodeLinks {
     NodeLinks(DeviceCore core, RetryPolicy retries, long nowMillis) {
         this.core = core;
         this.retries = retries;
+        fallback = new BootstrapFallback(core);
         nodeList = core.getNodeList();
         lastSessionNumber = core.runtime.random.nextInt(256);
         rebalanceMillis =
@@ -110,6 +112,7 @@ final class NodeLinks {
             link.scheduleAttempt(nowMillis);
         }
         failureCount = 0;
+        fallback.resetTurns();
         isResuming = true;
     }
 
@@ -144,6 +147,7 @@ final class NodeLinks {
     boolean recordReply(NodeLink link, long nowMillis) {
         promoteIfDisconnected(link);
         link.clearFailures();
+        fallback.resetTurns();
         isResuming = false;
         if (isPrimary(link) && !link.hasPrimaryAttempts) {
             link.scheduleExchange(nowMillis);
@@ -183,8 +187,8 @@ final class NodeLinks {
     }
 
     /**
-     * Returns the next unused node in rendezvous order, if this repetition is to be a hello to it. The link keeps its
-     * session until that node answers, because the silence may be that of the device's own network.
+     * Returns the next unused node in rendezvous order or a bootstrap node, if this repetition is to be a hello to it. The
+     * link keeps its session until that node answers, because the silence may be that of the device's own network.
      */
     @Nullable
     NodeAddress selectCandidate(NodeLink link) {
@@ -194,7 +198,11 @@ final class NodeLinks {
             return null;
         }
         link.failedNodeCount++;
-        link.candidateNode = findUnusedNode(getRank(requireNonNullElse(link.candidateNode, link.node)) + 1);
+        link.candidateNode = isConnected() || retries.isInBurst() ? null : fallback.selectNode();
+        if (link.candidateNode == null || isUsed(link.candidateNode)) {
+            link.candidateNode = findUnusedNode(getRank(requireNonNullElse(link.listedCandidateNode, link.node)) + 1);
+            link.listedCandidateNode = link.candidateNode;
+        }
         return link.candidateNode;
     }
 
@@ -211,6 +219,7 @@ final class NodeLinks {
     /** During a move, two regions may briefly point at each other, so only the first redirect is followed at once. */
     void followRedirect(NodeLink link, NodeList destination, long nowMillis) {
         core.setNodeList(destination);
+        fallback.resetTurns();
         replaceAllNodes(link.failedNodeCount + 1, nowMillis);
         if (link.failedNodeCount > 0) {
             links[0].scheduleRepetition(nowMillis + core.runtime.addJitter(RetryPolicy.MAX_TIMEOUT_MILLIS));
@@ -226,9 +235,6 @@ final class NodeLinks {
             return;
         }
         isResuming = true;
-        if (!retries.isInBurst()) {
-            core.recordNodeFailures(link.failedNodeCount);
-        }
         NodeLink next = links[1 % links.length];
         if (hasOutdatedNodeList()) {
             replaceAllNodes(link.failedNodeCount, nowMillis);
@@ -308,6 +314,7 @@ final class NodeLinks {
     private void moveLink(NodeLink link, NodeAddress node, long nowMillis) {
         link.node = node;
         link.candidateNode = null;
+        link.listedCandidateNode = null;
         link.failedAttemptCount = 0;
         resetSession(link, nowMillis);
     }
@@ -327,10 +334,10 @@ final class NodeLinks {
         return Arrays.stream(links).anyMatch(link -> link.node.equals(node));
     }
 
-    /** The node is in the present list. */
+    /** A bootstrap node that is not in the present list ranks after all that are. */
     private int getRank(NodeAddress node) {
         int rank = 0;
-        while (!getRankedNode(rank).equals(node)) {
+        while (rank < nodeList.getNodes().size() && !getRankedNode(rank).equals(node)) {
             rank++;
         }
         return rank;

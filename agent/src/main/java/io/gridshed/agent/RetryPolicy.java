@@ -21,7 +21,7 @@ final class RetryPolicy {
     private static final int DEFAULT_INTERVAL_MILLIS = 10_000;
 
     /** No grant is slower while a cancel may be waiting (P4). */
-    private static final int CURTAILED_INTERVAL_MILLIS = 5_000;
+    static final int CURTAILED_INTERVAL_MILLIS = 5_000;
 
     private static final int CAPACITY = 4;
 

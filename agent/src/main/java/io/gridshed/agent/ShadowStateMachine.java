@@ -75,6 +75,10 @@ final class ShadowStateMachine {
         DesiredState state = command.state();
         int order = state.sequenceNumber().compareTo(durable.sequenceNumber());
         boolean isResumption = order == 0 && state.isCurtailment() && heldCurtailment == null && !durable.hasEnded();
+        // A token has no event, so the command that repeats its number is the first to show whose release it was.
+        if (order == 0 && isReleaseOfOtherEvent(state)) {
+            dropCurtailment(nowMillis);
+        }
         if ((order <= 0 && !isResumption) || (state.isCurtailment() && durable.isOptedOut())) {
             return Outcome.IGNORED;
         }
@@ -86,7 +90,7 @@ final class ShadowStateMachine {
             platform.onStateApplied(nowMillis, state);
         }
         if (state.action() instanceof Action.Release release) {
-            holdRelease(release, nowMillis);
+            holdRelease(isReleaseOfOtherEvent(state) ? new Action.Release(0) : release, nowMillis);
             return Outcome.APPLIED;
         }
         boolean isRenewal = holdCurtailment(state, nowMillis);
@@ -139,6 +143,13 @@ final class ShadowStateMachine {
         return isCurtailing
                 ? endDeadlineMillis
                 : Math.min(endDeadlineMillis, clock.getLatestArrivalMillis(heldCurtailment.notBeforeMillis()));
+    }
+
+    /** The device missed the end of the held curtailment and the start of the other event, whose ramp is not its own. */
+    private boolean isReleaseOfOtherEvent(DesiredState state) {
+        return !state.isCurtailment()
+                && heldCurtailment != null
+                && !heldCurtailment.eventId().equals(state.eventId());
     }
 
     private void holdRelease(Action.Release release, long nowMillis) {

@@ -3,6 +3,8 @@ package io.gridshed.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MqttFallbackTest extends AgentTestBase {
     @Test
@@ -67,6 +69,21 @@ class MqttFallbackTest extends AgentTestBase {
         region.setCurtailment();
         home.dropMqttConnection();
         assertThat(network.runUntil(home.agent::isCurtailing, 60_000)).isLessThan(1200);
+    }
+
+    /** The test's network loses a connection attempt for good, so one connect timeout of 10 s is part of the delay. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 107_000, 114_000, 121_000, 128_000})
+    void keepsItsBackoffShortWhileCurtailed(int outageMillis) {
+        region.setCurtailment();
+        connectOverMqtt();
+        home.isOnline = false;
+        network.runFor(outageMillis);
+
+        region.setRelease(0);
+        home.isOnline = true;
+
+        assertThat(network.runUntil(() -> !home.agent.isCurtailing(), 60_000)).isBetween(1L, 11_500L);
     }
 
     @Test

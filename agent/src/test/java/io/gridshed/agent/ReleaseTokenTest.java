@@ -82,6 +82,23 @@ class ReleaseTokenTest extends AgentTestBase {
         assertThat(measureCurtailmentAfterRamp(2 * TestRegion.LEASE_MILLIS)).isLessThan(TestRegion.LEASE_MILLIS);
     }
 
+    /** A token names no event, so only the sync that confirms it shows whose ramp it is. */
+    @Test
+    void doesNotFollowTheRampOfAnotherEventFromAToken() {
+        connectAndCurtail();
+
+        region.eventId = "E2";
+        region.setRelease(network.nowMillis + 300_000);
+        for (TestNode node : region.getNodes()) {
+            node.issuesTokens = true;
+            node.restartProcess();
+        }
+        network.runFor(40_000);
+
+        assertThat(home.appliedStates).doesNotContain(region.desired);
+        assertThat(home.curtailment).isNull();
+    }
+
     private long measureCurtailmentAfterRamp(long rampMillis) {
         connectAndCurtail();
         stopNodes();

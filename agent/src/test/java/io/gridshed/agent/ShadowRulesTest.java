@@ -231,4 +231,15 @@ class ShadowRulesTest extends AgentTestBase {
         network.runFor(100);
         assertThat(countReceived(MessageKind.CONFIRMATION)).isEqualTo(1);
     }
+
+    @Test
+    void doesNotFollowTheRampOfAnEventThatItNeverJoined() {
+        connectAndCurtail();
+
+        region.eventId = "E2";
+        region.setRelease(network.nowMillis + 300_000);
+        pushFromPrimary();
+
+        assertThat(home.curtailment).isNull();
+    }
 }

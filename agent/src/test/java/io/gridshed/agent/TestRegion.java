@@ -22,6 +22,7 @@ final class TestRegion {
 
     final TestNetwork network;
     final List<Reading> storedReadings = new ArrayList<>();
+    String eventId = "E1";
     NodeList nodeList;
     NodeList redirectTarget;
     DesiredState desired = DesiredState.createIdle(new SequenceNumber(1, 1));
@@ -70,7 +71,7 @@ final class TestRegion {
     void setDesired(Action action, long notBeforeMillis, long expiresAtMillis) {
         desired = new DesiredState(
                 new SequenceNumber(1, desired.sequenceNumber().index() + 1),
-                "E1",
+                eventId,
                 1,
                 action,
                 ComfortLimit.APPLIANCE_DEFAULT,

@@ -2,7 +2,16 @@ package io.gridshed.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.protocol.message.SyncReply;
+import io.gridshed.protocol.message.SyncRequest;
+import io.gridshed.protocol.payload.PayloadReader;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +39,16 @@ class DepartedDeviceTest {
                 .contains(cell.requests.getLast().node());
     }
 
+    /** Firmware that gives up its learned list at the first failure after a redirect would never try a second node. */
+    @Test
+    void variesTheFirstNodeInRedirectsOfADeviceThatHasReturned() {
+        cell.unreachableDeviceCount = 1;
+        cell.log.releaseDevice(0, "south");
+
+        assertThat(collectFirstNodes(SimulatedCell.NODE_LIST)).hasSize(2);
+        assertThat(collectFirstNodes(SimulatedCell.OTHER_NODE_LIST)).hasSize(1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 200})
     void storesTheReadingsThatBeganBeforeARemoval(int finishedCount) {
@@ -47,6 +66,21 @@ class DepartedDeviceTest {
                 .hasSizeGreaterThan(finishedCount)
                 .endsWith(lastStartMillis);
         assertThat(device.getBufferedReadingCount()).isPositive();
+    }
+
+    /** Syncs as a device that the destination has served, and returns the nodes that its redirects rank first. */
+    private Set<NodeAddress> collectFirstNodes(NodeList heldList) {
+        var status = new DeviceStatus(new SequenceNumber(MemoryControlLog.EPOCH + 1, 1), true, false, 0, 0, 0, 0);
+        var request = new SyncRequest(status, true, false, 0, 0, heldList.getVersion(), null);
+        Set<NodeAddress> firstNodes = new HashSet<>();
+        for (int attempt = 0; attempt < 4; attempt++) {
+            cell.nodes.getFirst().core.getShards().getOwner(0).handleSync(0, 0, request, null, (reply, _) -> {
+                var redirect = (SyncReply.Redirect) PayloadReader.readSyncReply(reply.openReader());
+                firstNodes.add(redirect.nodeList().getRankedNode(device.credentials.deviceId(), 0));
+            });
+            cell.runFor(1000);
+        }
+        return firstNodes;
     }
 
     private void reconnectDevice() {

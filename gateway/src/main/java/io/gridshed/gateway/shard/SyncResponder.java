@@ -17,6 +17,7 @@ import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
 final class SyncResponder {
@@ -65,6 +66,7 @@ final class SyncResponder {
 
     private long refillMillis;
     private boolean wasBatchFull;
+    private int returnedDeviceCount;
 
     SyncResponder(
             GatewayClock clock,
@@ -217,10 +219,26 @@ final class SyncResponder {
         if (destination != null) {
             counters.incrementCount(GatewayCounter.SYNCS_REDIRECTED);
             sync.responder.sendReply(
-                    SyncPayloads.encodeReply(new SyncReply.Redirect(destination)),
+                    SyncPayloads.encodeReply(new SyncReply.Redirect(selectRedirectNodes(sync, destination))),
                     clock.getDefaultWriteDeadlineNanos());
         }
         return destination != null;
+    }
+
+    /**
+     * A device that another region has served, but that lacks the destination's list, has returned to its bootstrap nodes.
+     * It may do so again at its first failure there, so its redirects omit a varying minority of the nodes that it ranks first.
+     */
+    private NodeList selectRedirectNodes(PendingSync sync, NodeList destination) {
+        if (sync.request.status().getAppliedEpoch() <= shadows.getEpoch(sync.deviceIndex)
+                || sync.request.nodeListVersion() == destination.getVersion()) {
+            return destination;
+        }
+        int nodeCount = destination.getNodes().size();
+        String deviceId = registry.getDeviceId(sync.deviceIndex);
+        return new NodeList(IntStream.range(Math.floorMod(returnedDeviceCount++, (nodeCount + 1) / 2), nodeCount)
+                .mapToObj(rank -> destination.getRankedNode(deviceId, rank))
+                .toList());
     }
 
     private void awaitNextBarrier(PendingSync sync) {
