@@ -88,10 +88,19 @@ final class MemoryControlLog {
         appendEntry(entry -> entry.setEventSpec(event.toBuilder().setRevision(2).setIsCancelled(true)));
     }
 
+    void startRebuild() {
+        appendChange(change -> change.setSetEpoch(
+                SetEpoch.newBuilder().setCellId("cell").setEpoch(EPOCH + 1).setIsRebuild(true)));
+    }
+
     void revokeKey(int deviceIndex) {
+        setKeyGeneration(deviceIndex, 1);
+    }
+
+    void setKeyGeneration(int deviceIndex, int keyGeneration) {
         DeviceRecord device = committedState.getRegistry().getDeviceRecord(deviceIndex);
         appendChange(change -> change.setEnrollDevices(
-                EnrollDevices.newBuilder().addDevices(device.toBuilder().setKeyGeneration(1))));
+                EnrollDevices.newBuilder().addDevices(device.toBuilder().setKeyGeneration(keyGeneration))));
     }
 
     void releaseDevice(int deviceIndex, String destinationRegion) {

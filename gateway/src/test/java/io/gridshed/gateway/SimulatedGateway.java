@@ -36,8 +36,16 @@ public final class SimulatedGateway {
 
     /** Commits a new key, which {@link #getCredentials()} returns from then on. */
     public void rotateKey() {
-        cell.log.revokeKey(0);
-        cell.devices.set(0, cell.createDevice(0, 1));
+        rotateKey(1);
+    }
+
+    public void rotateKey(int keyGeneration) {
+        cell.log.setKeyGeneration(0, keyGeneration);
+        cell.devices.set(0, cell.createDevice(0, keyGeneration));
+    }
+
+    public void startRebuild() {
+        cell.log.startRebuild();
     }
 
     public void advanceClock(long durationMillis) {

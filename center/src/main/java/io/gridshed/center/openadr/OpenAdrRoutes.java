@@ -1,13 +1,17 @@
 package io.gridshed.center.openadr;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.http.MediaTypes;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
+import io.gridshed.server.http.ScanThrottle;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -17,6 +21,7 @@ import java.util.stream.Stream;
 record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports reports) {
     static final String BASE_PATH = "/openadr3/3.1.0";
 
+    private static final Route.Content JSON_CONTENT = new Route.Content(MediaTypes.JSON, JsonNode.class);
     private static final int CREATED = 201;
 
     List<Route> createRoutes() {
@@ -164,12 +169,12 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
         if (method.equals("POST") || method.equals("PUT")) {
             route.acceptJson(JsonNode.class);
         }
-        return route.respondWithJson(JsonNode.class, request -> {
-            JsonNode response = Documents.renderObject(handler.handleRequest(request));
+        return route.respondWith(JSON_CONTENT, (request, output) -> {
+            byte[] response = encodeObject(handler.handleRequest(request));
             if (method.equals("POST")) {
                 request.setResponseStatus(CREATED);
             }
-            return response;
+            output.write(response);
         });
     }
 
@@ -179,18 +184,30 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                 .addQueryParameter("skip", "The number of objects to leave out.")
                 .addQueryParameter("limit", "The most objects in the page: 0 to 50, by default 50.");
         filters.forEach(name -> route.addQueryParameter(name, "A filter, as OpenADR 3.1 defines it."));
-        return route.respondWithJson(
-                JsonNode.class,
-                request -> Documents.MAPPER
-                        .createArrayNode()
-                        .addAll(streamObjects
-                                .apply(request)
-                                .skip(request.findIntegerQueryParameter("skip", 0, Integer.MAX_VALUE)
-                                        .orElse(0L))
-                                .limit(request.findIntegerQueryParameter("limit", 0, Documents.PAGE_SIZE)
-                                        .orElse((long) Documents.PAGE_SIZE))
-                                .map(Documents::renderObject)
-                                .toList()));
+        return route.respondWith(JSON_CONTENT, (request, output) -> {
+            List<OpenAdrObject> objects = streamObjects
+                    .apply(request)
+                    .skip(request.findIntegerQueryParameter("skip", 0, Integer.MAX_VALUE)
+                            .orElse(0L))
+                    .limit(request.findIntegerQueryParameter("limit", 0, Documents.PAGE_SIZE)
+                            .orElse((long) Documents.PAGE_SIZE))
+                    .toList();
+            // One document at a time, since the trees of a whole page can take hundreds of megabytes.
+            output.write('[');
+            for (int index = 0; index < objects.size(); index++) {
+                OpenAdrObject object = objects.get(index);
+                if (index > 0) {
+                    output.write(',');
+                }
+                output.write(ScanThrottle.runSlice(() -> encodeObject(object)));
+            }
+            output.write(']');
+        });
+    }
+
+    /** Without indentation, whose size is quadratic in a document's depth. */
+    private static byte[] encodeObject(OpenAdrObject object) {
+        return (Documents.renderObject(object) + "\n").getBytes(UTF_8);
     }
 
     private static boolean matchesParameter(Request request, String name, String value) {

@@ -63,6 +63,12 @@ final class DeviceIdentifierCheck {
         return checks.stream().map(SpellingCheck::createConcurrentCheck).toList();
     }
 
+    long getHeapBytes() {
+        return Stream.of(deviceIds, homeIds, substations, feeders, programs)
+                .mapToLong(SpellingCheck::getHeapBytes)
+                .sum();
+    }
+
     private Optional<RowDefect> findRepeatedEnrolledDevice(DeviceRows rows) {
         for (int position = 0; position < rows.directoryIndexes.size(); position++) {
             int index = rows.directoryIndexes.getInt(position);

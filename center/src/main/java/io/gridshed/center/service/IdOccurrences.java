@@ -20,6 +20,10 @@ final class IdOccurrences {
         return new String(bytes, offsets.getInt(index), offsets.getInt(index + 1) - offsets.getInt(index), UTF_8);
     }
 
+    int getByteCount(int index) {
+        return offsets.getInt(index + 1) - offsets.getInt(index);
+    }
+
     int getLineNumber(int index) {
         return lineNumbers.getInt(index);
     }

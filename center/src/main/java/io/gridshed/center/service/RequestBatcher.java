@@ -4,6 +4,8 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.server.node.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -59,8 +61,11 @@ final class RequestBatcher {
                 batch.forEach(submission -> submission.commit().complete(null));
                 replica.getWaiter().sleepFor(BATCH_INTERVAL);
             } catch (RuntimeException failure) {
-                // The waiting requests fail too, or each further batch would add a timeout to their wait.
-                batch.addAll(takeAllSubmissions());
+                // Without a quorum the waiting requests fail too, or each further batch would add a timeout to their
+                // wait.
+                if (failure instanceof LogUnavailableException || failure instanceof OutcomeUnknownException) {
+                    batch.addAll(takeAllSubmissions());
+                }
                 batch.forEach(submission -> submission.commit().completeExceptionally(failure));
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();

@@ -27,6 +27,9 @@ import java.util.function.Function;
 final class SpellingCheck {
     private static final int PAGE_SIZE = 4096;
 
+    /** An identifier's offset, line number and share of the hash table. */
+    private static final int OVERHEAD_BYTES = 32;
+
     private final CsvReader reader;
     private final String columnName;
     private final Function<DeviceRecord, String> getEnrolledId;
@@ -41,6 +44,7 @@ final class SpellingCheck {
 
     private final BitSet scientificIndexes = new BitSet();
     private final Map<Integer, OtherSpelling> otherSpellingByIndex = new TreeMap<>();
+    private long heapBytes;
 
     private record OtherSpelling(String id, boolean isEnrolled, String source) {}
 
@@ -103,6 +107,7 @@ final class SpellingCheck {
                     pages.add(new IdOccurrences());
                 }
                 pages.getLast().copyId(ids, position);
+                heapBytes += OVERHEAD_BYTES + ids.getByteCount(position);
                 if (batch.scientificPositions.get(position)) {
                     scientificIndexes.set(idCount);
                 }
@@ -114,6 +119,11 @@ final class SpellingCheck {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns an estimate of the heap that the identifiers so far take. */
+    long getHeapBytes() {
+        return heapBytes;
     }
 
     String describeRepetition(String id, int earlierLineNumber) {

@@ -33,6 +33,7 @@ final class StagedImport implements Closeable {
     private static final long MAX_ROW_COUNT = 25_000_000;
 
     private final SeekableByteChannel file;
+    private final long maxIdentifierBytes;
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
     private final Deque<BatchSize> batchSizes = new ArrayDeque<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
@@ -50,7 +51,13 @@ final class StagedImport implements Closeable {
 
     /** @param file empty; this object closes it */
     StagedImport(SeekableByteChannel file) {
+        this(file, Runtime.getRuntime().maxMemory() / 2);
+    }
+
+    /** @param maxIdentifierBytes the heap that the check of the file's identifiers may take */
+    StagedImport(SeekableByteChannel file, long maxIdentifierBytes) {
         this.file = file;
+        this.maxIdentifierBytes = maxIdentifierBytes;
     }
 
     /** Reads all rows of {@code reader}, and throws {@link InvalidInputException} at the first defect. */
@@ -74,6 +81,12 @@ final class StagedImport implements Closeable {
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
+            }
+            if (identifiers.getHeapBytes() > maxIdentifierBytes) {
+                throw reader.createError(
+                        rows.lastLineNumber,
+                        "the new identifiers up to this line need more than %d bytes of this node's heap; split the file"
+                                .formatted(maxIdentifierBytes));
             }
         });
         if (getRowCount() == 0) {

@@ -358,6 +358,19 @@ class ServerTest {
         assertThat(deleteAbsentEvent(renewed)).isEqualTo(401);
     }
 
+    /** Indentation is quadratic in the depth. */
+    @Test
+    void servesADeeplyNestedDocumentAtItsOwnSize() {
+        String point = "{\"x\":1,\"y\":1,\"note\":" + "{\"a\":".repeat(900) + "1" + "}".repeat(901);
+        String program =
+                "{\"programName\":\"nested\",\"attributes\":[{\"type\":\"CURVE\",\"values\":[" + point + "]}]}";
+        String nestedId = center.sendRequest("POST", "/programs", program).getId();
+
+        for (String path : List.of("/programs", "/programs/" + nestedId)) {
+            assertThat(center.sendGet(path).byteCount()).isBetween(program.length(), 2 * program.length());
+        }
+    }
+
     private Response requestToken(String form) {
         return center.sendRequest("POST", "/auth/token", form, "Content-Type", Forms.MEDIA_TYPE);
     }

@@ -1,5 +1,6 @@
 package io.gridshed.center.openadr;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -78,7 +79,7 @@ final class TestCenter implements Closeable {
     private Closer leader;
     private InMemoryLog log;
 
-    record Response(int status, JsonNode body, HttpHeaders headers) {
+    record Response(int status, JsonNode body, HttpHeaders headers, int byteCount) {
         String getId() {
             assertThat(status).as("%s", body).isBetween(200, 201);
             return body.get("id").asText();
@@ -255,7 +256,11 @@ final class TestCenter implements Closeable {
         HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .join();
         try {
-            return new Response(response.statusCode(), Documents.MAPPER.readTree(response.body()), response.headers());
+            return new Response(
+                    response.statusCode(),
+                    Documents.MAPPER.readTree(response.body()),
+                    response.headers(),
+                    response.body().getBytes(UTF_8).length);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -155,6 +155,16 @@ class DeviceFileParserTest {
                 .hasMessageContaining("at most 64 bytes");
     }
 
+    @Test
+    void refusesAFileWhoseIdentifiersExceedTheirShareOfTheHeap() throws IOException {
+        String content = IntStream.range(0, 1000)
+                .mapToObj(number -> "%064d,north,battery,4.5,Elm\n".formatted(number))
+                .collect(Collectors.joining("", HEADER, ""));
+
+        assertThat(parseFile(content, 100_000)).hasSize(1000);
+        assertThatThrownBy(() -> parseFile(content, 90_000)).hasMessageContainingAll("heap", "split");
+    }
+
     private static String createRows(int rowCount) {
         return IntStream.range(0, rowCount)
                 .mapToObj(number -> "d" + number + ",north,battery,4.5,Elm\n")
@@ -166,13 +176,19 @@ class DeviceFileParserTest {
     }
 
     private static List<DeviceRecord> parseFile(String content) throws IOException {
+        return parseFile(content, Long.MAX_VALUE);
+    }
+
+    private static List<DeviceRecord> parseFile(String content, long maxIdentifierBytes) throws IOException {
         var input = new ByteArrayInputStream(content.getBytes(UTF_8));
         try (CsvReader reader = CsvReader.openReader(input, "devices.csv", DeviceFileParser.REQUIRED_COLUMNS);
-                var staged = new StagedImport(Files.newByteChannel(
-                        Files.createTempFile("staged-import", null),
-                        StandardOpenOption.READ,
-                        StandardOpenOption.WRITE,
-                        StandardOpenOption.DELETE_ON_CLOSE))) {
+                var staged = new StagedImport(
+                        Files.newByteChannel(
+                                Files.createTempFile("staged-import", null),
+                                StandardOpenOption.READ,
+                                StandardOpenOption.WRITE,
+                                StandardOpenOption.DELETE_ON_CLOSE),
+                        maxIdentifierBytes)) {
             staged.stageRows(
                     reader,
                     List.of("north"),

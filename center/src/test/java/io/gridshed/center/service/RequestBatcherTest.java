@@ -10,11 +10,15 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.SystemTimeSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +59,23 @@ class RequestBatcherTest {
         assertThatThrownBy(() -> commitRequest("first")).isInstanceOf(LogUnavailableException.class);
         log.setAvailable(true);
         assertThat(commitRequest("second")).isEqualTo("second");
+    }
+
+    @Test
+    void failsOnlyTheRequestThatIsTooLargeForTheLog() {
+        List<CompletableFuture<String>> outcomes = replica.readState(_ -> {
+            List<CompletableFuture<String>> started = new ArrayList<>();
+            for (String requestId : List.of("first", "x".repeat(ReplicatedLog.MAX_ENTRY_BYTES), "last")) {
+                var caller = new AtomicReference<Thread>();
+                started.add(CompletableFuture.supplyAsync(
+                        () -> commitRequest(requestId), task -> caller.set(Thread.startVirtualThread(task))));
+                await().atMost(Duration.ofMinutes(1)).until(() -> caller.get().getState() == Thread.State.WAITING);
+            }
+            return started;
+        });
+
+        assertThat(outcomes.get(1)).failsWithin(Duration.ofMinutes(1));
+        assertThat(outcomes.get(2)).succeedsWithin(Duration.ofMinutes(1)).isEqualTo("last");
     }
 
     private String commitRequest(String requestId) {

@@ -64,11 +64,16 @@ public record AuditEntry(
                 record.getSite(),
                 record.getPrincipal(),
                 record.getAction(),
-                record.getRequestId(),
+                redactRequestId(record.getRequestId(), isExemptionAction(record.getAction()), role),
                 isRedacted && !record.getRefusal().isEmpty() ? "Refused" : record.getRefusal(),
                 isRedacted ? "" : record.getDetail(),
                 canReadReasons ? record.getHash() : "",
                 subject);
+    }
+
+    /** A client chooses its idempotency key, and may name the exempt home or device in it. */
+    public static String redactRequestId(String requestId, boolean isOfExemption, Role role) {
+        return isOfExemption && !role.hasPermission(Permission.READ_EXEMPTIONS) ? "" : requestId;
     }
 
     /** Returns whether {@link #hash} is right for an entry that follows the one with {@code previousHash}. */

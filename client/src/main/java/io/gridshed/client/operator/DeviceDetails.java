@@ -107,7 +107,7 @@ public record DeviceDetails(
                             ? Exemption.redactAll(exemptions, role)
                             : null,
                     seasonEventCount,
-                    commands,
+                    commands.stream().map(command -> command.redactFor(role)).toList(),
                     missingHistoryRegions,
                     curtailment);
         }
@@ -139,5 +139,13 @@ public record DeviceDetails(
      * @param cause {@code round}, {@code cancel}, {@code exemption} and so on
      */
     public record Command(
-            long epoch, long index, Instant time, Instant start, String eventId, boolean isCurtailment, String cause) {}
+            long epoch, long index, Instant time, Instant start, String eventId, boolean isCurtailment, String cause) {
+        /** A round's releases get the same cause, since otherwise its absence would name the exempt devices. */
+        Command redactFor(Role role) {
+            boolean isHidden = !isCurtailment
+                    && !role.hasPermission(Permission.READ_EXEMPTIONS)
+                    && List.of("round", "exemption", "opt_out").contains(cause);
+            return isHidden ? new Command(epoch, index, time, start, eventId, isCurtailment, "release") : this;
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.gateway.mqtt;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCore;
@@ -18,6 +19,7 @@ record ConnectionContext(
         GatewaySettings settings,
         GatewayClock clock,
         GatewayCounters counters,
+        RegionState state,
         DeviceRegistry registry,
         SessionReplacements replacements) {
 
@@ -29,6 +31,7 @@ record ConnectionContext(
                 core.getSettings(),
                 core.getClock(),
                 core.getCounters(),
+                core.getControl().getState(),
                 core.getRegistry(),
                 new SessionReplacements(core.getRegistry(), core.getCounters()));
     }

@@ -36,6 +36,9 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     private static final int BARRIER_POLL_MILLIS = 50;
 
+    /** The key generations per secret that are tried for a device of another region. Each costs one HMAC. */
+    private static final int TESTED_GENERATION_COUNT = 64;
+
     /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
     private static final int MAX_EARLY_PACKET_COUNT = 4;
 
@@ -124,7 +127,12 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
             }
             case TIMED_OUT -> refuseAsUnavailable(context, connect);
             case COMPLETED -> {
-                if (!tryAcceptLogin(context, connect)) {
+                if (tryAcceptLogin(context, connect)) {
+                    return;
+                }
+                if (mayBecomeValid(connect)) {
+                    refuseAsUnavailable(context, connect);
+                } else {
                     shared.counters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
                     refuseLogin(
                             context,
@@ -136,6 +144,35 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         }
     }
 
+    /**
+     * Returns whether this node may lack the device or its secret for now: before and during a rebuild, in a secret's
+     * rotation, and in a move, whose redirect precedes the adoption.
+     */
+    private boolean mayBecomeValid(MqttConnectMessage connect) {
+        String deviceId = connect.payload().userName();
+        byte[] password = connect.payload().passwordInBytes();
+        if (deviceId == null || password == null) {
+            return false;
+        }
+        var deriver = new DeviceKeyDeriver(deviceSecret);
+        int deviceIndex = shared.registry().findDeviceIndex(deviceId);
+        if (!shared.state().isDispatchEnabled()) {
+            return true;
+        }
+        if (deviceIndex != DeviceIdTable.NOT_FOUND
+                && !deriver.hasSecret(shared.registry().getKeyGeneration(deviceIndex))) {
+            return true;
+        }
+        // A device that returns to this region may have had its key rotated elsewhere.
+        int minGeneration =
+                deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : shared.registry().getKeyGeneration(deviceIndex);
+        return (deviceIndex == DeviceIdTable.NOT_FOUND || !shared.registry().isOwned(deviceIndex))
+                && deriver.streamFirstGenerations(TESTED_GENERATION_COUNT)
+                        .filter(generation -> generation >= minGeneration)
+                        .anyMatch(generation ->
+                                MqttBinding.isPasswordValid(deriver.deriveKey(deviceId, generation), password));
+    }
+
     /** Returns false, without an answer, if this node's registry does not have the credentials. */
     private boolean tryAcceptLogin(ChannelHandlerContext context, MqttConnectMessage connect) {
         DeviceRegistry registry = shared.registry();
@@ -144,9 +181,10 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         int deviceIndex =
                 deviceId == null || password == null ? DeviceIdTable.NOT_FOUND : registry.findDeviceIndex(deviceId);
         int keyGeneration = deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : registry.getKeyGeneration(deviceIndex);
+        var deriver = new DeviceKeyDeriver(deviceSecret);
         if (deviceIndex == DeviceIdTable.NOT_FOUND
-                || !MqttBinding.isPasswordValid(
-                        new DeviceKeyDeriver(deviceSecret).deriveKey(deviceId, keyGeneration), password)) {
+                || !deriver.hasSecret(keyGeneration)
+                || !MqttBinding.isPasswordValid(deriver.deriveKey(deviceId, keyGeneration), password)) {
             return false;
         }
         if (!budget.tryActivate(context.channel())) {

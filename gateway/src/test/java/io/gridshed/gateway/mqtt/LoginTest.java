@@ -11,6 +11,7 @@ import io.gridshed.gateway.SimulatedGateway;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.server.node.ConnectionBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -98,6 +99,36 @@ class LoginTest {
 
         assertThat(gateway.getCore().getCounters().getCount(GatewayCounter.SESSIONS_REPLACED))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void refusesNoKeyAsWrongDuringARebuild() {
+        gateway.startRebuild();
+
+        assertThat(readReturnCode(logIn(createCredentials("unknown", new byte[16]), MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+    }
+
+    @Test
+    void refusesNoKeyOfThisDeploymentAsWrongBeforeItsDeviceArrives() {
+        byte[] key = new DeviceKeyDeriver(gateway.getDeviceSecret()).deriveKey("arriving", 2);
+
+        assertThat(readReturnCode(logIn(createCredentials("arriving", key), MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+        assertThat(readReturnCode(logIn(createCredentials("unknown", key), MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
+    }
+
+    /** The key that the older secret gives for that generation may be known to whoever has that secret. */
+    @Test
+    void judgesNoKeyWhoseSecretItLacks() {
+        gateway.rotateKey(1_000_000);
+
+        assertThat(readReturnCode(logIn())).isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+    }
+
+    private DeviceCredentials createCredentials(String deviceId, byte[] key) {
+        return new DeviceCredentials(deviceId, key, gateway.getCredentials().bootstrapNodes());
     }
 
     private EmbeddedChannel openChannel() {

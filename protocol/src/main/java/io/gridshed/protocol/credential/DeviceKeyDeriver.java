@@ -4,6 +4,7 @@ import io.gridshed.protocol.crypto.HmacSha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Derives device keys from the deployment's secrets, so that no node stores them. Each secret has its own range of key
@@ -37,6 +38,13 @@ public final class DeviceKeyDeriver {
     /** Returns false if the generation belongs to a later secret than these. {@link #deriveKey} then returns a wrong key. */
     public boolean hasSecret(int keyGeneration) {
         return keyGeneration / GENERATIONS_PER_SECRET < hmacs.length;
+    }
+
+    /** Returns the first {@code countPerSecret} generations of each secret. */
+    public IntStream streamFirstGenerations(int countPerSecret) {
+        return IntStream.range(0, hmacs.length)
+                .flatMap(index ->
+                        IntStream.range(0, countPerSecret).map(offset -> index * GENERATIONS_PER_SECRET + offset));
     }
 
     /** Returns the key of one generation. Raising a device's generation revokes its earlier keys. */

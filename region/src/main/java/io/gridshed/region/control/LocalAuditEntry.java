@@ -55,7 +55,8 @@ public record LocalAuditEntry(
                     case NARROW_RESTRICTION_ID -> EnumNames.formatConstant(LocalAction.ActionCase.REMOVE_RESTRICTIONS);
                     default -> EnumNames.formatConstant(action.getActionCase());
                 },
-                action.getRequestId(),
+                AuditEntry.redactRequestId(
+                        action.getRequestId(), !action.hasCancel() && !action.hasRecordedAction(), role),
                 subjectIds,
                 action.hasAddRestriction()
                         ? redactText.apply(action.getAddRestriction().getReason())

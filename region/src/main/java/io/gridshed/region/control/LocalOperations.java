@@ -277,7 +277,10 @@ public final class LocalOperations {
         if (recorded.getCancel().getIsForAllEvents()) {
             recorded.getCancelBuilder().clearEventIds();
         }
-        if (!recorded.build().equals(action.clone().clearTokenId().build())) {
+        // The encodings are compared, because the log stores an unpaired surrogate as a question mark.
+        if (!recorded.build()
+                .toByteString()
+                .equals(action.clone().clearTokenId().build().toByteString())) {
             throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
                     "The idempotency key " + action.getRequestId() + " was used for a different request");
         }

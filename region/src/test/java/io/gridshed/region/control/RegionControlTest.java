@@ -46,6 +46,7 @@ import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionEventStatus;
 import io.gridshed.server.rpc.RpcServer;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -192,6 +193,21 @@ class RegionControlTest {
                         .items())
                 .extracting(LocalAuditEntry::subjectIds, LocalAuditEntry::reason)
                 .contains(tuple(List.of("local"), "cut off"));
+    }
+
+    @Test
+    void acknowledgesACancelWhoseReasonEndsInHalfASurrogatePair() {
+        startEvent("cut-reason", 9);
+        var request = new ApiRequest(
+                "POST",
+                "/v1/events/cut-reason/cancel",
+                "application/json",
+                BodyPublishers.ofString("{\"reason\": \"oxygen \\ud83c\"}"),
+                null,
+                TIMEOUT,
+                null);
+
+        assertThat(operator.sendChange("cut-1", request).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,38 +27,40 @@ public final class ScanThrottle {
         Iterator<T> elements = source.iterator();
         return Streams.stream(new AbstractIterator<List<T>>() {
                     private boolean hasMore = true;
-                    private boolean isFirstSlice = true;
 
                     @Override
                     protected @Nullable List<T> computeNext() {
                         if (!hasMore) {
                             return endOfData();
                         }
-                        if (!isFirstSlice) {
-                            Thread.yield();
-                        }
-                        isFirstSlice = false;
                         List<T> matches = new ArrayList<>();
-                        hasMore = scanSlice(elements, isMatch, matches);
+                        hasMore = runSlice(() -> scanSlice(elements, isMatch, matches));
                         return matches;
                     }
                 })
                 .flatMap(List::stream);
     }
 
-    /** Returns whether {@code elements} has more. */
-    private static <T> boolean scanSlice(Iterator<T> elements, Predicate<? super T> isMatch, List<T> matches) {
+    /** Returns the result of {@code slice}, which computes for some milliseconds and does not wait for the network. */
+    public static <T> T runSlice(Supplier<T> slice) {
         PERMITS.acquireUninterruptibly();
         try {
-            for (int count = 0; count < SLICE_LENGTH && elements.hasNext(); count++) {
-                T element = elements.next();
-                if (isMatch.test(element)) {
-                    matches.add(element);
-                }
-            }
-            return elements.hasNext();
+            return slice.get();
         } finally {
             PERMITS.release();
+            // With one processor, the holder of the only permit would otherwise keep the only carrier.
+            Thread.yield();
         }
+    }
+
+    /** Returns whether {@code elements} has more. */
+    private static <T> boolean scanSlice(Iterator<T> elements, Predicate<? super T> isMatch, List<T> matches) {
+        for (int count = 0; count < SLICE_LENGTH && elements.hasNext(); count++) {
+            T element = elements.next();
+            if (isMatch.test(element)) {
+                matches.add(element);
+            }
+        }
+        return elements.hasNext();
     }
 }
