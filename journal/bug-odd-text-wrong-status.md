@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Tests.** `RegionControlTest`, `RequestBatcherTest` and `TimestampsTest`.
+**Tests.** `RegionControlTest`, `RequestBatcherTest` and `ProtectiveImportTest`.

@@ -166,6 +166,16 @@ class ProtectiveImportTest {
                 .allMatch(restriction -> restriction.getEndMillis() == 0);
     }
 
+    @Test
+    void readsTheLastPossibleDateAsNoEnd() throws IOException {
+        importExemptions(services, "home_id,until\nh1,+999999999-12-31\n");
+        cluster.awaitConvergence();
+
+        assertThat(cluster.north.state.streamRestrictions())
+                .extracting(Restriction::getEndMillis)
+                .containsExactly(0L);
+    }
+
     private void removeExemptionsInNorth() {
         for (Restriction restriction : cluster.north.state.streamRestrictions().toList()) {
             cluster.north.applyLocalAction(

@@ -52,7 +52,9 @@ public final class Timestamps {
                 .getFirst()
                 .atZone(zone)
                 .toLocalDate();
-        return date.plusDays(1).atStartOfDay(zone).toInstant();
+        return date.equals(LocalDate.MAX)
+                ? Instant.MAX
+                : date.plusDays(1).atStartOfDay(zone).toInstant();
     }
 
     /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */
