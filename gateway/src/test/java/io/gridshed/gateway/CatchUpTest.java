@@ -80,7 +80,11 @@ class CatchUpTest {
                 .core
                 .getShards()
                 .getOwner(0)
-                .handleUpload(0, chunk, (reply, _) -> replies.add(PayloadReader.readUploadReply(reply.openReader())));
+                .handleUpload(
+                        0,
+                        /* keyGeneration= */ 0,
+                        chunk,
+                        (reply, _) -> replies.add(PayloadReader.readUploadReply(reply.openReader())));
         cell.runFor(1000);
         return replies.getFirst();
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.gridshed.protocol.message.ReadingChunk;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Encoded reading chunks of any devices, packed into one array. Not thread-safe. */
 public final class ReadingBatch {
@@ -43,6 +44,21 @@ public final class ReadingBatch {
             buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), capacity)).position(buffer.position());
         }
         buffer.putInt(deviceIndex).putShort((short) length).put(bytes, offset, length);
+    }
+
+    /** Returns the batch without the chunks at {@code positions}, which count in the order of addition. */
+    public ReadingBatch omitChunks(BitSet positions) {
+        if (positions.isEmpty()) {
+            return this;
+        }
+        var remainder = new ReadingBatch();
+        int[] position = {0};
+        forEachChunk((deviceIndex, bytes, offset, length) -> {
+            if (!positions.get(position[0]++)) {
+                remainder.addChunk(deviceIndex, bytes, offset, length);
+            }
+        });
+        return remainder;
     }
 
     public boolean isEmpty() {

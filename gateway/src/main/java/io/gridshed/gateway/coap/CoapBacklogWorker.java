@@ -1,5 +1,6 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCounter;
@@ -16,8 +17,11 @@ import io.gridshed.protocol.wire.ByteWriter;
 
 /** Verifies and answers the datagrams of one backlog worker. Only that worker's thread calls it. */
 final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
+    private static final int UNKNOWN_KEY_GENERATION = -1;
+
     private final GatewayClock clock;
     private final GatewayCounters counters;
+    private final DeviceRegistry registry;
     private final BacklogWorker worker;
     private final DatagramOutput output;
     private final BacklogEndpoint endpoint;
@@ -28,11 +32,13 @@ final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
             BacklogWorker worker,
             GatewayClock clock,
             GatewayCounters counters,
+            DeviceRegistry registry,
             BacklogEndpoint endpoint,
             DatagramOutput output) {
         this.worker = worker;
         this.clock = clock;
         this.counters = counters;
+        this.registry = registry;
         this.endpoint = endpoint;
         this.output = output;
     }
@@ -40,8 +46,13 @@ final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
     @Override
     public void handleDatagram(int deviceIndex, byte[] array, int length, PeerAddress sender) {
         header.parseDatagram(array, 0, length);
+        // Read before the verification, so that a concurrent rotation cannot attribute the new generation to the old
+        // key.
+        boolean isKnown = deviceIndex >= 0 && deviceIndex < registry.getDeviceCount();
+        int keyGeneration = isKnown ? registry.getKeyGeneration(deviceIndex) : UNKNOWN_KEY_GENERATION;
         switch (endpoint.verifyDatagram(header)) {
-            case FromDevice.BacklogUpload upload -> handleUpload(deviceIndex, upload, sender.createCopy());
+            case FromDevice.BacklogUpload upload ->
+                handleUpload(deviceIndex, keyGeneration, upload, sender.createCopy());
             case FromDevice.Rejection.NO_SESSION -> {
                 counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
                 NodeEndpoint.writeRejection(header, writer);
@@ -59,8 +70,8 @@ final class CoapBacklogWorker implements DatagramPool.DatagramHandler {
         }
     }
 
-    private void handleUpload(int deviceIndex, FromDevice.BacklogUpload upload, PeerAddress sender) {
-        worker.handleUpload(deviceIndex, upload.chunk(), (reply, writeDeadlineNanos) -> {
+    private void handleUpload(int deviceIndex, int keyGeneration, FromDevice.BacklogUpload upload, PeerAddress sender) {
+        worker.handleUpload(deviceIndex, keyGeneration, upload.chunk(), (reply, writeDeadlineNanos) -> {
             endpoint.writeUploadReply(upload, PayloadReader.readUploadReply(reply.openReader()), writer);
             output.sendDatagram(writer.getArray(), writer.getLength(), sender, writeDeadlineNanos);
         });

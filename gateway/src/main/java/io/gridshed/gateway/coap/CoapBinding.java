@@ -85,6 +85,7 @@ public final class CoapBinding {
                     worker,
                     clock,
                     counters,
+                    registry,
                     new BacklogEndpoint(secret, createKeySource(registry, deviceSecret)),
                     backlogOutputs.apply(backlogWorkers.size())));
         }

@@ -201,7 +201,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
             }
             case UPLOAD -> {
                 updateAddress(slot, exchange);
-                shard.handleUpload(deviceIndex, message.getChunk(), exchange);
+                shard.handleUpload(deviceIndex, checkedKeyGeneration, message.getChunk(), exchange);
             }
             case PROBE -> {
                 // A probe waits for minutes, so it retains only what its reply needs.

@@ -179,10 +179,12 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                 if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
                     BacklogWorker worker = shared.backlogWorkers().getOwner(deviceIndex);
                     worker.getRequestQueue()
-                            .submitTask(() -> worker.handleUpload(deviceIndex, upload.chunk(), responder));
+                            .submitTask(() ->
+                                    worker.handleUpload(deviceIndex, login.keyGeneration(), upload.chunk(), responder));
                 } else {
                     shard.selectRequestQueue(deviceIndex, /* isUrgentHandshake= */ false)
-                            .submitTask(() -> shard.handleUpload(deviceIndex, upload.chunk(), responder));
+                            .submitTask(() ->
+                                    shard.handleUpload(deviceIndex, login.keyGeneration(), upload.chunk(), responder));
                 }
             }
         }

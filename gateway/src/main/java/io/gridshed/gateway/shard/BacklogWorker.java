@@ -37,9 +37,9 @@ public final class BacklogWorker implements Worker {
     }
 
     /** Takes one chunk, on this worker's thread. The reply follows its commit. */
-    public void handleUpload(int deviceIndex, ReadingChunk chunk, Responder responder) {
+    public void handleUpload(int deviceIndex, int keyGeneration, ReadingChunk chunk, Responder responder) {
         if (rateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
-            uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
+            uploads.addUpload(deviceIndex, keyGeneration, chunk, responder, nowMillis);
         }
     }
 }

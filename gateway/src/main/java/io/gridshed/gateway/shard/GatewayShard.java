@@ -200,7 +200,8 @@ public final class GatewayShard implements Worker {
         ChunkView readings = request.readings();
         int storedCount = readings == null
                 ? 0
-                : syncReadings.addReadings(deviceIndex, slot, readings, request.isHeartbeat(), nowMillis);
+                : syncReadings.addReadings(
+                        deviceIndex, keyGeneration, slot, readings, request.isHeartbeat(), nowMillis);
         syncs.addRequest(deviceIndex, request, storedCount, responder, nowMillis);
     }
 
@@ -226,10 +227,10 @@ public final class GatewayShard implements Worker {
     }
 
     /** Takes current readings. The reply follows their commit. */
-    public void handleUpload(int deviceIndex, ChunkView chunk, Responder responder) {
+    public void handleUpload(int deviceIndex, int keyGeneration, ChunkView chunk, Responder responder) {
         if (tryAdmitRequest(deviceIndex)) {
             sessions.recordContact(slots.getSlot(deviceIndex), nowMillis);
-            uploads.addUpload(deviceIndex, chunk, responder, nowMillis);
+            uploads.addUpload(deviceIndex, keyGeneration, chunk, responder, nowMillis);
         } else {
             responder.skipReply();
         }

@@ -36,7 +36,8 @@ final class SyncReadings {
     }
 
     /** Returns how many of the first readings of {@code chunk} are durable, and submits the rest. */
-    int addReadings(int deviceIndex, int slot, ChunkView chunk, boolean isHeartbeat, long nowMillis) {
+    int addReadings(
+            int deviceIndex, int keyGeneration, int slot, ChunkView chunk, boolean isHeartbeat, long nowMillis) {
         if (chunk.getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
             return 0;
         }
@@ -52,7 +53,7 @@ final class SyncReadings {
             int precedingCount = isHeartbeat ? storedCount : 0;
             ChunkView accepted = uploads.truncateChunk(deviceIndex, remainder);
             long fingerprint = computeFingerprint(nextChunk, precedingCount + accepted.getReadingCount());
-            uploads.addWithoutReply(deviceIndex, accepted, commitListener, fingerprint, nowMillis);
+            uploads.addWithoutReply(deviceIndex, keyGeneration, accepted, commitListener, fingerprint, nowMillis);
         }
         return storedCount;
     }

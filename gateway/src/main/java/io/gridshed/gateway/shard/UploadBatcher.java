@@ -13,14 +13,26 @@ import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Batches one worker's uploads into the readings log, and acknowledges each once its batch is durable. */
+/**
+ * Batches one worker's uploads into the readings log, and acknowledges each once its batch is durable.
+ *
+ * <p>This node's registry may lack a revocation or a move. A batch therefore waits for a read barrier that starts after its
+ * last upload arrived, and each upload's key and owner are checked again before the batch is submitted.
+ */
 final class UploadBatcher {
     private static final int BATCH_INTERVAL_MILLIS = 50;
     private static final int MAX_PENDING_COUNT = 1 << 16;
+
+    /** The commit of an upload that was left out of its batch. */
+    private static final CompletableFuture<Void> DEFERRED_COMMIT =
+            CompletableFuture.failedFuture(new CancellationException());
 
     /** Learns that readings which need no reply are durable. */
     @FunctionalInterface
@@ -31,7 +43,9 @@ final class UploadBatcher {
     /** Has a responder or a listener. Reused through {@link #uploadPool}. */
     private static final class PendingUpload {
         int deviceIndex;
+        int keyGeneration;
         long firstIntervalStartMillis;
+        long lastIntervalStartMillis;
         int readingCount;
 
         @Nullable
@@ -46,6 +60,9 @@ final class UploadBatcher {
         CompletableFuture<Void> commit;
     }
 
+    /** @param uploadCount one for each chunk of {@code batch} */
+    private record ClosedBatch(ReadingBatch batch, int uploadCount, BarrierWait barrier) {}
+
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
@@ -55,6 +72,8 @@ final class UploadBatcher {
     private final ReadingSink.Priority priority;
     private final ObjectPool<PendingUpload> uploadPool = new ObjectPool<>(PendingUpload::new);
     private final ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
+    private final ArrayDeque<ClosedBatch> closedBatches = new ArrayDeque<>();
+    private final ArrayDeque<PendingUpload> closedUploads = new ArrayDeque<>();
     private final ArrayDeque<PendingUpload> submittedUploads = new ArrayDeque<>();
     private final IntSet pendingBacklogDevices = new IntOpenHashSet();
     private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
@@ -79,13 +98,15 @@ final class UploadBatcher {
         this.priority = priority;
     }
 
-    void addUpload(int deviceIndex, ChunkView uploaded, Responder responder, long nowMillis) {
+    /** @param keyGeneration that of the key which authenticated the upload */
+    void addUpload(int deviceIndex, int keyGeneration, ChunkView uploaded, Responder responder, long nowMillis) {
         // While the log is slow, a retransmission must not add to its load. The original's reply answers it.
         if (priority == ReadingSink.Priority.BACKLOG && pendingBacklogDevices.contains(deviceIndex)) {
             responder.skipReply();
             return;
         }
         PendingUpload upload = uploadPool.takeObject();
+        upload.keyGeneration = keyGeneration;
         upload.responder = responder;
         addChunk(deviceIndex, truncateChunk(deviceIndex, uploaded), upload, nowMillis);
     }
@@ -95,8 +116,10 @@ final class UploadBatcher {
      *
      * @param chunk a result of {@link #truncateChunk}
      */
-    void addWithoutReply(int deviceIndex, ChunkView chunk, CommitListener listener, long tag, long nowMillis) {
+    void addWithoutReply(
+            int deviceIndex, int keyGeneration, ChunkView chunk, CommitListener listener, long tag, long nowMillis) {
         PendingUpload upload = uploadPool.takeObject();
+        upload.keyGeneration = keyGeneration;
         upload.listener = listener;
         upload.tag = tag;
         addChunk(deviceIndex, chunk, upload, nowMillis);
@@ -105,10 +128,11 @@ final class UploadBatcher {
     private void addChunk(int deviceIndex, ChunkView chunk, PendingUpload upload, long nowMillis) {
         upload.deviceIndex = deviceIndex;
         upload.firstIntervalStartMillis = chunk.getFirstIntervalStartMillis();
+        upload.lastIntervalStartMillis = chunk.getEndMillis() - 1000L * chunk.getIntervalSeconds();
         upload.readingCount = chunk.getReadingCount();
         UploadRejection rejection = sink.findRejection(chunk);
         // A device may delete a rejected chunk, so a node whose time is in doubt only defers it.
-        // A node that has not caught up may have authenticated a revoked key.
+        // The registry of a node that has not caught up may be arbitrarily old.
         if (!barriers.hasCaughtUp() || (rejection != UploadRejection.NONE && !clock.isRegionTimeConfirmed())) {
             sendOutcome(upload, false, nowMillis);
             return;
@@ -120,13 +144,13 @@ final class UploadBatcher {
             finishUpload(upload, 0, mayContinue ? BacklogCreditAllocator.CONTINUATION : UploadCredit.NONE, rejection);
             return;
         }
-        if (openUploads.size() + submittedUploads.size() >= MAX_PENDING_COUNT
+        if (openUploads.size() + closedUploads.size() + submittedUploads.size() >= MAX_PENDING_COUNT
                 || !sink.hasCapacityFor(deviceIndex, chunk)) {
             sendOutcome(upload, false, nowMillis);
             return;
         }
         if (!openBatch.hasRoomFor(chunk.getLength())) {
-            submitOpenBatch();
+            closeOpenBatch();
         }
         if (openBatch.isEmpty()) {
             openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
@@ -138,11 +162,12 @@ final class UploadBatcher {
         }
     }
 
-    /** Submits the open batch at the end of its interval, and sends one batch of replies. Returns whether it sent any. */
+    /** Advances each batch that is due, and sends one batch of replies. Returns whether it sent any. */
     boolean runOnce(long nowMillis) {
         if (!openBatch.isEmpty() && nowMillis / BATCH_INTERVAL_MILLIS != openIntervalNumber) {
-            submitOpenBatch();
+            closeOpenBatch();
         }
+        submitClosedBatches();
         int finishedCount = 0;
         for (; finishedCount < Worker.BATCH_SIZE && !submittedUploads.isEmpty(); finishedCount++) {
             CompletableFuture<Void> commit = getOldestCommit();
@@ -187,13 +212,42 @@ final class UploadBatcher {
         return Objects.requireNonNull(submittedUploads.getFirst().commit);
     }
 
-    private void submitOpenBatch() {
-        CompletableFuture<Void> commit = sink.submitBatch(openBatch, priority);
+    private void closeOpenBatch() {
+        closedBatches.addLast(new ClosedBatch(openBatch, openUploads.size(), barriers.startWait()));
         openBatch = new ReadingBatch();
         while (!openUploads.isEmpty()) {
-            submittedUploads.addLast(openUploads.removeFirst());
-            submittedUploads.getLast().commit = commit;
+            closedUploads.addLast(openUploads.removeFirst());
         }
+    }
+
+    private void submitClosedBatches() {
+        while (!closedBatches.isEmpty()) {
+            BarrierWait.State state = closedBatches.getFirst().barrier().pollState();
+            if (state == BarrierWait.State.PENDING) {
+                return;
+            }
+            submitValidUploads(closedBatches.removeFirst(), state == BarrierWait.State.COMPLETED);
+        }
+    }
+
+    /** Defers the other uploads. Their devices repeat them, and are then refused or redirected. */
+    private void submitValidUploads(ClosedBatch closed, boolean isRegistryCurrent) {
+        var deferredPositions = new BitSet();
+        Iterator<PendingUpload> uploads = closedUploads.iterator();
+        for (int position = 0; position < closed.uploadCount(); position++) {
+            deferredPositions.set(position, !isRegistryCurrent || !isAuthorized(uploads.next()));
+        }
+        ReadingBatch batch = closed.batch().omitChunks(deferredPositions);
+        CompletableFuture<Void> commit = batch.isEmpty() ? DEFERRED_COMMIT : sink.submitBatch(batch, priority);
+        for (int position = 0; position < closed.uploadCount(); position++) {
+            submittedUploads.addLast(closedUploads.removeFirst());
+            submittedUploads.getLast().commit = deferredPositions.get(position) ? DEFERRED_COMMIT : commit;
+        }
+    }
+
+    private boolean isAuthorized(PendingUpload upload) {
+        return upload.keyGeneration == registry.getKeyGeneration(upload.deviceIndex)
+                && upload.lastIntervalStartMillis < registry.getOwnershipEndMillis(upload.deviceIndex);
     }
 
     private void sendOutcome(PendingUpload upload, boolean isDurable, long nowMillis) {
