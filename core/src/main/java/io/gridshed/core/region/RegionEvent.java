@@ -75,10 +75,16 @@ public record RegionEvent(
         return getPhase() == EventPhase.EVENT_PHASE_RUNNING;
     }
 
-    /** Returns whether the event had released its last device, for good, by {@code timeMillis}. */
+    /** Returns whether the event had released its last device, for good, by {@code timeMillis}. A later cancel has no effect. */
     public boolean wasFinishedBy(long timeMillis) {
-        return getPhase() == EventPhase.EVENT_PHASE_FINISHED
-                && revisions.getLast().timeMillis() <= timeMillis;
+        for (int index = revisions.size() - 1;
+                index >= 0 && revisions.get(index).phase() == EventPhase.EVENT_PHASE_FINISHED;
+                index--) {
+            if (revisions.get(index).timeMillis() <= timeMillis) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the region time at which the event was cancelled, or 0. */
