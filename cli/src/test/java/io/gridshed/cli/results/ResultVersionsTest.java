@@ -245,10 +245,26 @@ class ResultVersionsTest {
         north.expireReadings(24);
 
         assertThat(manifest.parameters().lookBackDays()).isEqualTo(10);
+        assertThat(manifest.reason()).endsWith("retention limits the look-back to 10 days");
         assertThat(cluster.client.readProof(manifest, "north" + DEVICE).findDefect(manifest))
                 .isEmpty();
         assertThat(cluster.client.readProof(manifest, "north" + DEVICE).row().selectedDays())
                 .containsExactly(1, 2, 3, 4, 7, 8, 9, 10);
+    }
+
+    @Test
+    void refusesAMethodWhoseBaselineDaysHaveExpiredAndKeepsTheSettlement() throws IOException {
+        startCluster("north");
+        cluster.runEvent(ResultCluster.createReadings());
+        ResultVersion settled = cluster.client.requestVersion("E1");
+        north.expireReadings(24);
+
+        CommandOutput change = cluster.runResultsCommand(
+                "change-method", "E1", "--method", "ercot_8_of_10", "--reason", "Tariff", "--confirm");
+
+        assertThat(change.exitStatus()).isEqualTo(1);
+        assertThat(change.err()).contains("retention has deleted");
+        assertThat(cluster.client.requestVersion("E1")).isEqualTo(settled);
     }
 
     @Test

@@ -18,6 +18,7 @@ public final class ReadingBlock {
     private final int intervalCount;
     private final int[] energyWattHours;
     private final char[] curtailedSeconds;
+    private final long[] appliedIndexes;
     private final byte[] flags;
     private final byte[] missingFlags;
 
@@ -34,6 +35,7 @@ public final class ReadingBlock {
         int cellCount = Math.multiplyExact(query.countDevices(), intervalCount);
         energyWattHours = new int[cellCount];
         curtailedSeconds = new char[cellCount];
+        appliedIndexes = new long[query.includesAppliedIndexes() ? cellCount : 0];
         flags = new byte[cellCount];
         missingFlags = new byte[intervalCount];
     }
@@ -59,6 +61,26 @@ public final class ReadingBlock {
     /** Returns for how long the device reported that it was curtailed in the interval. */
     public int getCurtailedSeconds(int deviceIndex, int intervalOffset) {
         return curtailedSeconds[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /**
+     * Returns the control log index of the state that the device had applied at the interval's end, or 0 if the reading is
+     * missing or was not uploaded. The query must include applied indexes.
+     */
+    public long getAppliedIndex(int deviceIndex, int intervalOffset) {
+        return appliedIndexes[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /** Records the applied index of {@code count} readings that are about to be added. That of the first value counts. */
+    public void recordAppliedIndex(int deviceIndex, int intervalOffset, int count, long appliedIndex) {
+        if (query.includesAppliedIndexes() && query.containsDevice(deviceIndex)) {
+            int firstCell = getCell(deviceIndex, intervalOffset);
+            for (int cell = firstCell; cell < firstCell + count; cell++) {
+                if (flags[cell] == 0) {
+                    appliedIndexes[cell] = appliedIndex;
+                }
+            }
+        }
     }
 
     /**
@@ -89,7 +111,7 @@ public final class ReadingBlock {
         System.arraycopy(energyWattHours, cell, destination, 0, count);
     }
 
-    /** Adds an uploaded or imported reading. The first one counts; a later, different one sets the conflict flag. */
+    /** Adds an uploaded or imported reading. The first one counts; a later, different energy sets the conflict flag. */
     public void addReading(int deviceIndex, int intervalOffset, int wattHours, int seconds, boolean isImpossible) {
         if (!query.containsDevice(deviceIndex)) {
             return;
@@ -100,7 +122,8 @@ public final class ReadingBlock {
             curtailedSeconds[cell] = (char) seconds;
             flags[cell] = (byte) (ReadingFlags.PRESENT | (isImpossible ? ReadingFlags.IMPOSSIBLE : 0));
         } else if ((flags[cell] & ReadingFlags.CORRECTED) == 0
-                && (energyWattHours[cell] != wattHours || curtailedSeconds[cell] != seconds)) {
+                && (energyWattHours[cell] != wattHours
+                        || (query.comparesCurtailedSeconds() && curtailedSeconds[cell] != seconds))) {
             flags[cell] |= (byte) ReadingFlags.CONFLICT;
         }
     }

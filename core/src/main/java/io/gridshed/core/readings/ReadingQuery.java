@@ -12,6 +12,9 @@ import org.roaringbitmap.RoaringBitmap;
  * @param startMillis the start of the first interval, on the interval grid
  * @param endMillis the end of the last interval, on the interval grid
  * @param selectedDevices the only devices of the range to read; null for all. It must not be modified.
+ * @param includesAppliedIndexes whether the block records {@link ReadingBlock#getAppliedIndex}
+ * @param comparesCurtailedSeconds whether an equal energy with other curtailed seconds is a conflict, as in the results of method
+ *     versions 1 and 2
  */
 public record ReadingQuery(
         long readingsIndex,
@@ -19,7 +22,9 @@ public record ReadingQuery(
         int endDeviceIndex,
         long startMillis,
         long endMillis,
-        @Nullable RoaringBitmap selectedDevices) {
+        @Nullable RoaringBitmap selectedDevices,
+        boolean includesAppliedIndexes,
+        boolean comparesCurtailedSeconds) {
     public ReadingQuery {
         checkArgument(
                 0 <= firstDeviceIndex && firstDeviceIndex <= endDeviceIndex,
@@ -32,6 +37,36 @@ public record ReadingQuery(
     public ReadingQuery(
             long readingsIndex, int firstDeviceIndex, int endDeviceIndex, long startMillis, long endMillis) {
         this(readingsIndex, firstDeviceIndex, endDeviceIndex, startMillis, endMillis, /* selectedDevices= */ null);
+    }
+
+    public ReadingQuery(
+            long readingsIndex,
+            int firstDeviceIndex,
+            int endDeviceIndex,
+            long startMillis,
+            long endMillis,
+            @Nullable RoaringBitmap selectedDevices) {
+        this(
+                readingsIndex,
+                firstDeviceIndex,
+                endDeviceIndex,
+                startMillis,
+                endMillis,
+                selectedDevices,
+                /* includesAppliedIndexes= */ false,
+                /* comparesCurtailedSeconds= */ false);
+    }
+
+    public ReadingQuery withAppliedIndexes() {
+        return new ReadingQuery(
+                readingsIndex,
+                firstDeviceIndex,
+                endDeviceIndex,
+                startMillis,
+                endMillis,
+                selectedDevices,
+                /* includesAppliedIndexes= */ true,
+                comparesCurtailedSeconds);
     }
 
     public int countDevices() {

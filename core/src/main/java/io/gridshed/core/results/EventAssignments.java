@@ -18,9 +18,12 @@ final class EventAssignments {
     private record Change(AssignmentChange source, RoaringBitmap added, RoaringBitmap released) {}
 
     private final CommandTimes times;
+    private final long rampInStartMillis;
     private final ImmutableListMultimap<Integer, Change> changesByPage;
 
-    EventAssignments(RegionEvent event, RoaringBitmap participants) {
+    /** @param rampInStartMillis no assignment begins earlier, because a postponement ended the curtailments before it */
+    EventAssignments(RegionEvent event, RoaringBitmap participants, long rampInStartMillis) {
+        this.rampInStartMillis = rampInStartMillis;
         times = new CommandTimes(event);
         changesByPage = DevicePages.indexByPage(
                 event.changes().stream()
@@ -37,10 +40,9 @@ final class EventAssignments {
         for (Change change : changesByPage.get(firstIndex)) {
             forEachSlot(change.released(), firstIndex, slot -> {
                 List<Assignment> assignments = bySlot.get(slot);
-                assignments.add(
-                        assignments.removeLast().withReleaseAt(change.source().timeMillis()));
+                assignments.add(assignments.removeLast().withRelease(change.source()));
             });
-            long beginMillis = times.getBeginMillis(change.source());
+            long beginMillis = Math.max(rampInStartMillis, times.getBeginMillis(change.source()));
             forEachSlot(
                     change.added(),
                     firstIndex,

@@ -17,6 +17,7 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
@@ -36,6 +37,8 @@ public final class EventParticipants {
     private record Command(RoaringBitmap devices, String description) {}
 
     private final RegionEvent event;
+    private final VerificationParameters parameters;
+    private final ReadingLoader appliedIndexLoader;
     private final EventFacts facts;
     private final DeviceRegistry registry;
     private final Strata strata;
@@ -46,23 +49,29 @@ public final class EventParticipants {
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
 
-    /** All events must be as of the same control index. */
+    /** Assumes that each device received its commands at once. All events must be as of the same control index. */
     public EventParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
-        this(event, otherEvents, registry, parameters, List.of());
+        this(event, otherEvents, registry, parameters, List.of(), (_, _, _) -> null);
     }
 
-    /** @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals} */
+    /**
+     * @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals}
+     * @param appliedIndexLoader returns the version's readings with their applied indexes
+     */
     public EventParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters,
-            List<IntervalRange> creditedIntervals) {
+            List<IntervalRange> creditedIntervals,
+            ReadingLoader appliedIndexLoader) {
         this.event = event;
+        this.parameters = parameters;
+        this.appliedIndexLoader = appliedIndexLoader;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
         facts = parameters.resolveEventFacts();
@@ -141,6 +150,7 @@ public final class EventParticipants {
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
         ListMultimap<Integer, Assignment> assignments = ownership.listAssignments(firstIndex);
+        var statuses = new ReadingStatuses(appliedIndexLoader, parameters.computeMeasuredRange());
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,
@@ -150,6 +160,7 @@ public final class EventParticipants {
                         stratumIndexes[slot],
                         histories[slot],
                         assignments.get(slot),
+                        statuses,
                         previous[slot])));
         return page;
     }
@@ -159,14 +170,16 @@ public final class EventParticipants {
             int stratum,
             String history,
             List<Assignment> assignments,
+            ReadingStatuses statuses,
             @Nullable Participant previous) {
         DeviceType type = stratum == NO_STRATUM ? registry.getDeviceType(deviceIndex) : strata.getDeviceType(stratum);
         var member = new IntervalOwnership.Member(
                 registry.getDeviceId(deviceIndex),
+                deviceIndex,
                 treated.contains(deviceIndex),
                 stratum == NO_STRATUM ? event.design().getSurveyMillis() : strata.getSurveyMillis(stratum),
                 facts.findFirstInterval(stratum));
-        IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments);
+        IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments, statuses);
         String metering = previous == null ? null : previous.metering();
         return new Participant(
                 member.deviceId(),
@@ -177,18 +190,32 @@ public final class EventParticipants {
                 stratum,
                 member.isTreated(),
                 history,
-                member.isTreated() ? addCreditedIntervals(shares.excludedIntervals()) : shares.excludedIntervals(),
+                mergeRanges(
+                        mergeRanges(shares.excludedIntervals(), listUnownedIntervals(deviceIndex)),
+                        member.isTreated() ? creditedIntervals : List.of()),
                 metering == null ? registry.getMeteringKind(deviceIndex).getExternalName() : metering,
                 shares.handoverSeconds());
     }
 
-    private List<IntervalRange> addCreditedIntervals(List<IntervalRange> excluded) {
-        if (creditedIntervals.isEmpty()) {
+    /** Returns the intervals that another region may credit, whichever readings this region has stored for them. */
+    private List<IntervalRange> listUnownedIntervals(int deviceIndex) {
+        if (registry.isOwned(deviceIndex) && registry.getLastAdoptionMillis(deviceIndex) == 0) {
+            return List.of();
+        }
+        IntervalRange measured = parameters.computeMeasuredRange();
+        return IntStream.range(measured.start(), measured.end())
+                .filter(offset -> !registry.isOwnedAt(
+                        deviceIndex, parameters.computeIntervalStart(offset).toEpochMilli()))
+                .mapToObj(offset -> new IntervalRange(offset, offset + 1))
+                .toList();
+    }
+
+    private static List<IntervalRange> mergeRanges(List<IntervalRange> excluded, List<IntervalRange> added) {
+        if (added.isEmpty()) {
             return excluded;
         }
         RangeSet<Integer> union = TreeRangeSet.create();
-        Iterables.concat(excluded, creditedIntervals)
-                .forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
+        Iterables.concat(excluded, added).forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
         return union.asRanges().stream()
                 .map(range -> new IntervalRange(range.lowerEndpoint(), range.upperEndpoint()))
                 .toList();

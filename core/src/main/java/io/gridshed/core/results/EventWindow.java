@@ -3,6 +3,7 @@ package io.gridshed.core.results;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.VerificationParameters;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -13,6 +14,10 @@ import java.util.List;
  * it. All are rounded outward to the interval grid.
  */
 public record EventWindow(long rampInStartMillis, long startMillis, long endMillis, long rampOutEndMillis) {
+    /** A longer postponement of devices that had begun is no part of the ramp-in, which then starts at their new begin. */
+    private static final long MAX_RAMP_IN_POSTPONEMENT_MILLIS =
+            Duration.ofHours(1).toMillis();
+
     /** Returns an empty window for an event that ended before its start. It may still have ramps. */
     public static EventWindow computeWindow(RegionEvent event, int intervalSeconds) {
         long intervalMillis = intervalSeconds * 1000L;
@@ -23,6 +28,11 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                 .mapToLong(times::getBeginMillis)
                 .findFirst()
                 .orElse(hardEndMillis);
+        long plannedBeginMillis = CommandTimes.getPlannedBeginMillis(event);
+        if (plannedBeginMillis - beginMillis > MAX_RAMP_IN_POSTPONEMENT_MILLIS
+                && times.getStartMillis() >= plannedBeginMillis) {
+            beginMillis = plannedBeginMillis;
+        }
         boolean hasCurtailed = beginMillis < hardEndMillis;
         long startMillis = roundDown(times.getStartMillis(), intervalMillis);
         long endMillis = roundUp(times.getEndMillis(), intervalMillis);

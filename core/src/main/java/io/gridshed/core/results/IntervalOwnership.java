@@ -27,6 +27,9 @@ import org.roaringbitmap.RoaringBitmap;
  * to the one that selected it first. No log entry after an interval's end takes it from an event, and the draw is a hash,
  * so versions with different cuts agree.
  *
+ * <p>Only the commands that the device had received count, so an offline device stays with the event that it obeys. Its reading
+ * of the interval tells which those are. The first value of a reading never changes, and without one nothing is credited.
+ *
  * <p>A control that a concurrent event curtails leaves the control group for good, because it rebounds afterwards. One
  * of an event that had finished before the survey is left out only while it was commanded: such devices were divided
  * between the arms at random.
@@ -41,7 +44,7 @@ final class IntervalOwnership {
      * @param surveyMillis when the device's stratum was surveyed
      * @param firstOffset the first interval in which that stratum is measured
      */
-    record Member(String deviceId, boolean isTreated, long surveyMillis, int firstOffset) {}
+    record Member(String deviceId, int deviceIndex, boolean isTreated, long surveyMillis, int firstOffset) {}
 
     /** @param measured the offsets from the event's ramp-in to the end of its rebound period */
     private record EventExtent(RegionEvent event, IntervalRange measured, EventAssignments assignments) {}
@@ -57,7 +60,8 @@ final class IntervalOwnership {
             VerificationParameters parameters) {
         this.parameters = parameters;
         measured = parameters.computeMeasuredRange();
-        extents.add(new EventExtent(event, measured, new EventAssignments(event, participants)));
+        extents.add(new EventExtent(
+                event, measured, new EventAssignments(event, participants, computeStartMillis(measured.start()))));
         for (RegionEvent other : otherEvents) {
             EventWindow window = EventWindow.computeWindow(other, parameters.intervalSeconds());
             var range = new IntervalRange(
@@ -65,7 +69,8 @@ final class IntervalOwnership {
                     computeOffset(window.rampOutEndMillis()) + parameters.countReboundIntervals());
             if (range.countIntervalsWithin(measured.start(), measured.end()) > 0
                     && RoaringBitmap.intersects(participants, other.selectedDevices())) {
-                extents.add(new EventExtent(other, range, new EventAssignments(other, participants)));
+                extents.add(new EventExtent(
+                        other, range, new EventAssignments(other, participants, window.rampInStartMillis())));
             }
         }
     }
@@ -90,7 +95,7 @@ final class IntervalOwnership {
         return bySlot;
     }
 
-    Shares divideIntervals(Member member, List<Assignment> assignments) {
+    Shares divideIntervals(Member member, List<Assignment> assignments, ReadingStatuses statuses) {
         List<IntervalRange> excluded = new ArrayList<>();
         if (member.firstOffset > measured.start()) {
             excluded.add(new IntervalRange(measured.start(), member.firstOffset));
@@ -100,9 +105,15 @@ final class IntervalOwnership {
         }
         long handoverMillis = 0;
         int start = member.firstOffset;
-        for (int end : listBoundaries(assignments).subSet(start, false, measured.end(), true)) {
+        NavigableSet<Integer> boundaries = listBoundaries(assignments);
+        if (member.isTreated) {
+            addReceiptBoundaries(member, assignments, statuses, boundaries);
+        }
+        for (int end : boundaries.subSet(start, false, measured.end(), true)) {
+            List<Assignment> received =
+                    member.isTreated ? listReceived(member, assignments, statuses, start) : assignments;
             boolean isExcluded = member.isTreated
-                    ? findOwner(member, assignments, start) != OWN_EVENT_INDEX
+                    ? findOwner(member, received, start) != OWN_EVENT_INDEX
                     : isContaminated(member, assignments, start);
             if (isExcluded) {
                 boolean extendsLast = !excluded.isEmpty() && excluded.getLast().end() == start;
@@ -110,7 +121,7 @@ final class IntervalOwnership {
                         new IntervalRange(extendsLast ? excluded.removeLast().start() : start, end));
             }
             if (member.isTreated && start >= 0 && start < parameters.countWindowIntervals()) {
-                handoverMillis += countHandoverMillis(member, assignments, start, isExcluded);
+                handoverMillis += countHandoverMillis(member, received, start, isExcluded);
             }
             start = end;
         }
@@ -124,9 +135,68 @@ final class IntervalOwnership {
             IntervalRange extent = extents.get(assignment.eventIndex()).measured;
             int begin = computeOffset(assignment.beginMillis());
             int end = computeOffset(assignment.endMillis());
-            boundaries.addAll(List.of(extent.start(), begin, begin + 1, end, end + 1, extent.end()));
+            int restore = computeOffset(assignment.restoreMillis());
+            boundaries.addAll(
+                    List.of(extent.start(), begin, begin + 1, end, end + 1, restore, restore + 1, extent.end()));
         }
         return boundaries;
+    }
+
+    /** Adds each offset at which the result of {@link #listReceived} can change with the readings. */
+    private void addReceiptBoundaries(
+            Member member, List<Assignment> assignments, ReadingStatuses statuses, NavigableSet<Integer> boundaries) {
+        int previousCount = 0;
+        boolean previousMayHaveCurtailed = false;
+        for (int offset = measured.start(); offset < measured.end(); offset++) {
+            int count = countReceivedChanges(assignments, statuses.getAppliedIndex(member.deviceIndex, offset));
+            boolean mayHaveCurtailed = statuses.mayHaveCurtailed(member.deviceIndex, offset);
+            if (count != previousCount || mayHaveCurtailed != previousMayHaveCurtailed) {
+                boundaries.add(offset);
+            }
+            previousCount = count;
+            previousMayHaveCurtailed = mayHaveCurtailed;
+        }
+    }
+
+    private static int countReceivedChanges(List<Assignment> assignments, long appliedIndex) {
+        int count = 0;
+        for (Assignment assignment : assignments) {
+            count += (assignment.logIndex() <= appliedIndex ? 1 : 0)
+                    + (assignment.releaseLogIndex() <= appliedIndex ? 1 : 0);
+        }
+        return count;
+    }
+
+    /** Returns the assignments as the device knew them in an interval, or all of them if no measured event had curtailed it. */
+    private List<Assignment> listReceived(
+            Member member, List<Assignment> assignments, ReadingStatuses statuses, int offset) {
+        long appliedIndex = statuses.getAppliedIndex(member.deviceIndex, offset);
+        long fromMillis = computeStartMillis(offset);
+        long toMillis = computeStartMillis(offset + 1);
+        List<Assignment> received = assignments.stream()
+                .filter(assignment -> assignment.logIndex() <= appliedIndex)
+                .map(assignment -> assignment.limitToIndex(appliedIndex))
+                .toList();
+        if (statuses.mayHaveCurtailed(member.deviceIndex, offset)
+                && received.stream()
+                        .allMatch(assignment -> assignment.countCurtailedMillis(fromMillis, toMillis) == 0)) {
+            // No command explains the curtailment, so it is that of a lease whose release had not reached the device.
+            for (Assignment assignment : received.reversed()) {
+                Assignment unreleased = assignment.limitToIndex(assignment.logIndex());
+                if (unreleased.countCurtailedMillis(fromMillis, toMillis) > 0) {
+                    return List.of(unreleased);
+                }
+            }
+        }
+        boolean hasOwner = received.stream()
+                .anyMatch(assignment -> assignment.hasCurtailed()
+                        && assignment.beginMillis() < toMillis
+                        && isMeasured(assignment, offset));
+        return hasOwner ? received : assignments;
+    }
+
+    private boolean isMeasured(Assignment assignment, int offset) {
+        return extents.get(assignment.eventIndex()).measured.countIntervalsWithin(offset, offset + 1) > 0;
     }
 
     private int findOwner(Member member, List<Assignment> assignments, int offset) {
@@ -137,8 +207,7 @@ final class IntervalOwnership {
         for (Assignment assignment : assignments) {
             totalMillis += assignment.countCurtailedMillis(fromMillis, toMillis);
             boolean hasBegun = assignment.hasCurtailed() && assignment.beginMillis() < toMillis;
-            if (extents.get(assignment.eventIndex()).measured.countIntervalsWithin(offset, offset + 1) > 0
-                    && (owner == null || hasBegun)) {
+            if (isMeasured(assignment, offset) && (owner == null || hasBegun)) {
                 owner = assignment;
             }
         }

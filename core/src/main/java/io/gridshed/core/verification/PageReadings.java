@@ -11,28 +11,39 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the readings of one page of devices. It loads a day when the first device needs it, and records the
- * days that the current device has read: their readings are that device's inputs.
+ * days that the current device has read: their readings are that device's inputs. If the days of the whole page would exceed
+ * {@link #MAX_LOADED_READING_COUNT}, it holds those of one slice of the page at a time.
  */
 final class PageReadings {
     /** Stands for a reading that is absent or impossible. */
     static final long MISSING = Long.MIN_VALUE;
 
+    /** About 112 MB. All days of a whole page fit if the event lasts three hours and has 300 s readings. */
+    private static final int MAX_LOADED_READING_COUNT = 16_000_000;
+
     private static final Comparator<ReferenceDay> BY_START =
             Comparator.comparingInt(day -> day.loadedIntervals().start());
 
     private final ReadingLoader loader;
-    private final int firstDeviceIndex;
+    private final int sliceDeviceCount;
     private final int endDeviceIndex;
     private final @Nullable ReadingBlock[] blocks;
     private final boolean[] isLoaded;
     private final int[] lastReaders;
     private final List<ReferenceDay> consultedDays = new ArrayList<>();
     private int[] runWattHours = new int[0];
+    private int sliceStartIndex;
+    private int sliceEndIndex;
     private int deviceIndex;
 
-    PageReadings(ReadingLoader loader, int firstDeviceIndex, int endDeviceIndex, int slotCount) {
+    PageReadings(ReadingLoader loader, int endDeviceIndex, List<ReferenceDay> days) {
+        long intervalCount = days.stream()
+                .mapToLong(day -> day.loadedIntervals().countIntervals())
+                .sum();
+        int slotCount = days.size();
+        sliceDeviceCount = (int) Math.max(1, MAX_LOADED_READING_COUNT / intervalCount);
         this.loader = loader;
-        this.firstDeviceIndex = firstDeviceIndex;
+
         this.endDeviceIndex = endDeviceIndex;
         blocks = new ReadingBlock[slotCount];
         isLoaded = new boolean[slotCount];
@@ -40,10 +51,16 @@ final class PageReadings {
         Arrays.fill(lastReaders, -1);
     }
 
-    /** Moves to another device. A cursor visits each device at most once. */
+    /** Moves to a device with a higher index. */
     void selectDevice(int index) {
         deviceIndex = index;
         consultedDays.clear();
+        if (index >= sliceEndIndex) {
+            sliceStartIndex = index;
+            sliceEndIndex = index + Math.min(sliceDeviceCount, endDeviceIndex - index);
+            Arrays.fill(blocks, null);
+            Arrays.fill(isLoaded, false);
+        }
     }
 
     /** Stores the energy or {@link #MISSING} for each position of {@code day}; returns false if all are missing. */
@@ -111,7 +128,7 @@ final class PageReadings {
     private @Nullable ReadingBlock loadDay(ReferenceDay day) {
         int slot = day.slot();
         if (!isLoaded[slot]) {
-            blocks[slot] = loader.loadReadings(firstDeviceIndex, endDeviceIndex, day.loadedIntervals());
+            blocks[slot] = loader.loadReadings(sliceStartIndex, sliceEndIndex, day.loadedIntervals());
             isLoaded[slot] = true;
         }
         ReadingBlock block = blocks[slot];

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param stratum the group within which the arms are compared
  * @param treated whether any round selected the device; otherwise it is a control
  * @param commands the device's assignment history: space-separated {@code action@time#control_log_index}
- * @param excludedIntervals ascending offsets of the intervals that belong to another event, or precede the device's late
+ * @param excludedIntervals ascending offsets of the intervals that belong to another event or region, or precede the device's late
  *     stratum; 0 is the window's first
  * @param metering the enrolled kind of metering; null in method version 1
  * @param handoverSeconds the time in the window that is credited to this event although another curtailed the device last,

@@ -65,7 +65,10 @@ final class RuleCalendar {
         for (int daysAgo = 1; daysAgo <= Math.min(rule.lookBackDays(), parameters.lookBackDays()); daysAgo++) {
             LocalDate date = eventDate.minusDays(daysAgo);
             boolean isComparable = getDayType(date) == eventDayType && has24Hours(date);
-            boolean isEventDay = parameters.eventDays().contains(date);
+            if (overlapsOwnEvent(daysAgo)) {
+                continue;
+            }
+            boolean isEventDay = touchesEventDay(date);
             if (isNyisoWeekday) {
                 ReferenceDay day = addDay(daysAgo, shiftOffsets(daysAgo), allDays);
                 peakDays.add(day);
@@ -77,6 +80,24 @@ final class RuleCalendar {
                 (isEventDay ? substituteDays : candidateDays).add(addDay(daysAgo, shiftOffsets(daysAgo), allDays));
             }
         }
+    }
+
+    /** Returns whether the window and its ramps, {@code daysAgo} days earlier, reach the event's own ramp-in. */
+    private boolean overlapsOwnEvent(int daysAgo) {
+        Instant rampInStart = parameters.computeIntervalStart(-positions.windowStart());
+        Instant rampOutEnd = parameters.computeIntervalStart(positions.reboundStart() - positions.windowStart());
+        return parameters.resolveMethodVersion() >= 3
+                && rampOutEnd
+                        .atZone(parameters.timeZone())
+                        .minusDays(daysAgo)
+                        .toInstant()
+                        .isAfter(rampInStart);
+    }
+
+    /** Before method version 3, only the first date of a window that crosses midnight counts. */
+    private boolean touchesEventDay(LocalDate firstDate) {
+        int dateCount = parameters.resolveMethodVersion() >= 3 ? parameters.countWindowDates() : 1;
+        return firstDate.datesUntil(firstDate.plusDays(dateCount)).anyMatch(parameters.eventDays()::contains);
     }
 
     private IntStream listOffsets(Period period) {

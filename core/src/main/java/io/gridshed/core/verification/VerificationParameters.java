@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public record VerificationParameters(
         @Nullable Integer methodVersion,
         @Nullable EventFacts event) {
     /** The method version of every new result. */
-    public static final int METHOD_VERSION = 2;
+    public static final int METHOD_VERSION = 3;
 
     public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;
@@ -60,7 +61,7 @@ public record VerificationParameters(
                 intervalSeconds);
         checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);
         checkArgument(
-                methodVersion == null || methodVersion == METHOD_VERSION,
+                methodVersion == null || (methodVersion >= 2 && methodVersion <= METHOD_VERSION),
                 "method_version=%s is unknown to this release",
                 methodVersion);
         holidays = ImmutableSortedSet.copyOf(holidays).asList();
@@ -96,6 +97,21 @@ public record VerificationParameters(
         return copyParameters(days, event);
     }
 
+    public VerificationParameters withCalendar(List<LocalDate> newHolidays, List<LocalDate> newEventDays) {
+        return new VerificationParameters(
+                method,
+                windowStart,
+                windowEnd,
+                intervalSeconds,
+                timeZone,
+                newHolidays,
+                newEventDays,
+                lookBackDays,
+                minimumControlCount,
+                methodVersion,
+                event);
+    }
+
     public VerificationParameters withEventFacts(EventFacts facts) {
         return copyParameters(lookBackDays, facts);
     }
@@ -120,6 +136,12 @@ public record VerificationParameters(
     /** Returns the number of intervals in the event window. */
     public int countWindowIntervals() {
         return computeIntervalOffset(windowEnd);
+    }
+
+    /** Returns the number of local dates that the window touches, at least 1. */
+    public int countWindowDates() {
+        LocalDate lastDate = LocalDate.ofInstant(windowEnd.minusMillis(1), timeZone);
+        return 1 + (int) Math.max(0, ChronoUnit.DAYS.between(LocalDate.ofInstant(windowStart, timeZone), lastDate));
     }
 
     /** Returns the offsets of the ramp-in, the window, the ramp-out and the rebound period. */

@@ -60,6 +60,11 @@ public final class Verifier {
         return days.stream().map(ReferenceDay::loadedIntervals).toList();
     }
 
+    /** Returns whether the look-back has as many baseline days as the method selects from. */
+    public boolean hasFullSelection() {
+        return methodCalendar.candidateDays.size() >= methodCalendar.selection.latestCount();
+    }
+
     public List<ControlSums> sumControls(List<Participant> page, ReadingLoader loader) {
         return parameters.method() == BaselineMethod.CONTROL_GROUP
                 ? createPageVerifier(page, loader, List.of()).sumControls(page)
@@ -79,9 +84,8 @@ public final class Verifier {
 
     private PageVerifier createPageVerifier(
             List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
-        int firstDeviceIndex = page.isEmpty() ? 0 : page.getFirst().deviceIndex();
+
         int endDeviceIndex = page.isEmpty() ? 0 : page.getLast().deviceIndex() + 1;
-        return new PageVerifier(
-                this, new PageReadings(loader, firstDeviceIndex, endDeviceIndex, days.size()), controlSums);
+        return new PageVerifier(this, new PageReadings(loader, endDeviceIndex, days), controlSums);
     }
 }

@@ -32,6 +32,7 @@ final class HourlyReadings {
     List<Integer> eventDaysAgo = List.of();
     List<Integer> holidaysAgo = List.of();
     int minimumControlCount = 1;
+    int lastOffset = 23;
     EventFacts eventFacts = EventFacts.NONE;
     boolean usesFirstMethodVersion;
 
@@ -53,7 +54,7 @@ final class HourlyReadings {
 
     HourlyReadings addDevice(String type, boolean isTreated, Load load) {
         var builder = new DeviceReadings.Builder();
-        for (int offset = -47 * 24; offset < 24; offset++) {
+        for (int offset = -47 * 24; offset <= lastOffset; offset++) {
             ZonedDateTime time = start.plusHours(offset);
             int daysAgo = (int) ChronoUnit.DAYS.between(time.toLocalDate(), start.toLocalDate());
             Integer wattHours = load.getWattHours(daysAgo, time.getHour());

@@ -12,8 +12,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.HourlyReadings.Load;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -259,5 +265,43 @@ class VerifierTest {
     private static Load removeReading(Load load, int missingDaysAgo, int missingHour) {
         return (daysAgo, hour) ->
                 daysAgo == missingDaysAgo && hour == missingHour ? null : load.getWattHours(daysAgo, hour);
+    }
+
+    @Test
+    void takesNoBaselineFromTheEventsOwnFirstDay() {
+        var longEvent = new HourlyReadings("2026-08-13T16:00", 26);
+        longEvent.lastOffset = 30;
+        longEvent.addTreated((daysAgo, hour) -> daysAgo < 0 || (daysAgo == 0 && hour >= 16) ? 0 : 1000);
+
+        assertThat(longEvent.computeRow(AVERAGE_10).shedWh()).isEqualTo(26 * 1000);
+    }
+
+    @Test
+    void skipsADayWhoseWindowReachesAnEventDayAfterMidnight() {
+        var overnight = new HourlyReadings("2026-08-13T23:00", 3);
+        overnight.eventDaysAgo = List.of(1);
+        overnight.addTreated((_, _) -> 1000);
+
+        assertThat(overnight.computeRow(AVERAGE_10).selectedDays()).startsWith(3);
+    }
+
+    /** One device has no history, so that every baseline day is loaded. */
+    @Test
+    void loadsABoundedNumberOfReadingsForAnEventOfSevenDays() {
+        Instant start = Instant.parse("2026-08-13T00:00:00Z");
+        var parameters = new VerificationParameters(
+                CONTROL_GROUP, start, start.plus(Duration.ofDays(7)), 60, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
+        List<Participant> page = IntStream.of(0, 1, 2047)
+                .mapToObj(index -> Participant.createUnregistered("d" + index, index, "thermostat", 0, index > 0))
+                .toList();
+        Map<Integer, Long> readingCountsBySlice = new HashMap<>();
+
+        new Verifier(parameters).sumControls(page, (firstIndex, endIndex, intervals) -> {
+            readingCountsBySlice.merge(
+                    firstIndex, (long) (endIndex - firstIndex) * intervals.countIntervals(), Long::sum);
+            return null;
+        });
+
+        assertThat(readingCountsBySlice.values()).isNotEmpty().allMatch(count -> count <= 16_000_000);
     }
 }

@@ -17,10 +17,12 @@ import org.roaringbitmap.RoaringBitmap;
  * over all pages. It then keeps them for the second pass while the version's budget lasts. Not thread-safe.
  */
 final class PageLoader implements ReadingLoader {
+    private record BlockKey(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {}
+
     private final StoredReadings readings;
     private final RoaringBitmap devices = new RoaringBitmap();
     private final Semaphore cacheBudget;
-    private final Map<IntervalRange, ReadingBlock> cachedBlocks = new HashMap<>();
+    private final Map<BlockKey, ReadingBlock> cachedBlocks = new HashMap<>();
 
     /** @param cacheBudget has a permit for each reading that may be kept */
     PageLoader(StoredReadings readings, List<Participant> participants, Semaphore cacheBudget) {
@@ -31,15 +33,20 @@ final class PageLoader implements ReadingLoader {
 
     @Override
     public @Nullable ReadingBlock loadReadings(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
-        ReadingBlock block = cachedBlocks.get(intervals);
+        var key = new BlockKey(firstDeviceIndex, endDeviceIndex, intervals);
+        ReadingBlock block = cachedBlocks.get(key);
         if (block == null) {
             // A whole range is addressed without a search.
             boolean isDense = devices.getCardinality() > Verifier.PAGE_SIZE / 4;
-            block = readings.loadReadings(firstDeviceIndex, endDeviceIndex, isDense ? null : devices, intervals);
+            block = readings.loadReadings(
+                    firstDeviceIndex,
+                    endDeviceIndex,
+                    isDense ? null : devices.selectRange(firstDeviceIndex, endDeviceIndex),
+                    intervals);
             if (block != null
                     && !isDense
                     && cacheBudget.tryAcquire(block.getQuery().countDevices() * block.getIntervalCount())) {
-                cachedBlocks.put(intervals, block);
+                cachedBlocks.put(key, block);
             }
         }
         return block;

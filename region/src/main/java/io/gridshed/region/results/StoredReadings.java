@@ -10,6 +10,7 @@ import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -41,36 +42,90 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
         if (source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()) == 0) {
             return null;
         }
-        return readRange(firstDeviceIndex, endDeviceIndex, selectedDevices, range);
+        return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, selectedDevices, range));
+    }
+
+    /** Loads readings with the sequence numbers that their devices had applied. */
+    @Nullable
+    ReadingBlock loadAppliedIndexes(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
+        TimeRange range = convertRange(parameters, intervals);
+        return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, /* selectedDevices= */ null, range)
+                .withAppliedIndexes());
     }
 
     /**
-     * Shortens the look-back to the days that retention has kept.
+     * Restricts the parameters to the readings that retention has kept.
      *
-     * @throws ReadingsExpiredException if the event day itself has expired
+     * @param settled the parameters of the event's newest version, whose inputs are pinned
+     * @throws ReadingsExpiredException if the event day has expired, or if a baseline would have fewer days than that version's
+     *     look-back provides
      */
-    StoredReadings limitLookBack() {
-        try {
-            listInputRanges(parameters).forEach(range -> readRange(0, 0, /* selectedDevices= */ null, range));
+    StoredReadings limitToRetained(@Nullable VerificationParameters settled) {
+        if (isRetained()) {
             return this;
+        }
+        if (settled == null) {
+            return limitLookBack();
+        }
+        // A changed holiday or event day must not replace a pinned baseline day by an expired one.
+        StoredReadings limited = withParameters(parameters.withCalendar(
+                        settled.holidays(),
+                        Stream.concat(settled.eventDays().stream(), parameters.eventDays().stream())
+                                .toList()))
+                .limitLookBack();
+        if (limited.parameters.lookBackDays() < parameters.lookBackDays()
+                && !(parameters.method() == settled.method()
+                        && limited.parameters.lookBackDays() >= settled.lookBackDays())
+                && !new Verifier(limited.parameters).hasFullSelection()) {
+            throw new ReadingsExpiredException(
+                    "method=%s needs baseline days that retention has deleted: its readings reach back %d of look_back_days=%d. The settlement keeps method=%s"
+                            .formatted(
+                                    parameters.method(),
+                                    limited.parameters.lookBackDays(),
+                                    parameters.lookBackDays(),
+                                    settled.method()));
+        }
+        return limited;
+    }
+
+    private StoredReadings limitLookBack() {
+        StoredReadings limited = this;
+        while (limited.parameters.lookBackDays() > 0 && !limited.isRetained()) {
+            limited = withParameters(parameters.withLookBackDays(limited.parameters.lookBackDays() - 1));
+        }
+        limited.checkRetained();
+        return limited;
+    }
+
+    private boolean isRetained() {
+        try {
+            checkRetained();
+            return true;
         } catch (ReadingsExpiredException e) {
-            if (parameters.lookBackDays() == 0) {
-                throw e;
-            }
-            return new StoredReadings(source, readingsIndex, parameters.withLookBackDays(parameters.lookBackDays() - 1))
-                    .limitLookBack();
+            return false;
         }
     }
 
-    private ReadingBlock readRange(
+    private void checkRetained() {
+        listInputRanges(parameters)
+                .forEach(range -> source.readBlock(createQuery(0, 0, /* selectedDevices= */ null, range)));
+    }
+
+    private StoredReadings withParameters(VerificationParameters newParameters) {
+        return new StoredReadings(source, readingsIndex, newParameters);
+    }
+
+    private ReadingQuery createQuery(
             int firstDeviceIndex, int endDeviceIndex, @Nullable RoaringBitmap selectedDevices, TimeRange range) {
-        return source.readBlock(new ReadingQuery(
+        return new ReadingQuery(
                 readingsIndex,
                 firstDeviceIndex,
                 endDeviceIndex,
                 range.getStartMillis(),
                 range.getEndMillis(),
-                selectedDevices));
+                selectedDevices,
+                /* includesAppliedIndexes= */ false,
+                /* comparesCurtailedSeconds= */ parameters.resolveMethodVersion() < 3);
     }
 
     private static TimeRange convertRange(VerificationParameters parameters, IntervalRange intervals) {

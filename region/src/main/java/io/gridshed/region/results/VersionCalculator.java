@@ -84,7 +84,8 @@ final class VersionCalculator implements AutoCloseable {
                 cut.otherEvents,
                 control.getState().getRegistry(),
                 readings.parameters(),
-                cut.lost.listCreditedIntervals(readings.parameters()));
+                cut.lost.listCreditedIntervals(readings.parameters()),
+                readings::loadAppliedIndexes);
         try (var computation = new VersionComputation(participants, readings, previous, workers)) {
             do {
                 runtime.runComputation(computation::takePages).forEach(pageConsumer);
@@ -116,17 +117,23 @@ final class VersionCalculator implements AutoCloseable {
         return event;
     }
 
-    VerificationParameters createParameters(
-            ControlCut cut, BaselineMethod method, @Nullable PublishedVersion previous) {
+    VerificationParameters createParameters(ControlCut cut, BaselineMethod method, List<PublishedVersion> versions) {
         RegionEvent event = cut.event;
         EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
         Instant windowStart = Instant.ofEpochMilli(window.startMillis());
         LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
+        // The previous day's window then reaches into the event's own date.
+        boolean crossesMidnight = window.endMillis()
+                > eventDate
+                        .plusDays(1)
+                        .atStartOfDay(region.timeZone())
+                        .toInstant()
+                        .toEpochMilli();
         List<LocalDate> eventDays = Stream.concat(
                         cut.otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
                         cut.lost.streamWindows())
                 .flatMap(other -> other.listDates(region.timeZone()).stream())
-                .filter(date -> isInLookBack(date, eventDate) && !date.equals(eventDate))
+                .filter(date -> isInLookBack(date, eventDate) && (crossesMidnight || !date.equals(eventDate)))
                 .toList();
 
         return new VerificationParameters(
@@ -139,9 +146,10 @@ final class VersionCalculator implements AutoCloseable {
                         .filter(date -> isInLookBack(date, eventDate))
                         .toList(),
                 eventDays,
-                previous == null
-                        ? VerificationParameters.MAX_LOOK_BACK_DAYS
-                        : previous.getManifest().parameters().lookBackDays(),
+                versions.stream()
+                        .mapToInt(version -> version.getManifest().parameters().lookBackDays())
+                        .max()
+                        .orElse(VerificationParameters.MAX_LOOK_BACK_DAYS),
                 settings.minimumControlCount(),
                 VerificationParameters.METHOD_VERSION,
                 EventParticipants.describeEvent(event, intervalSeconds, control.getRegionTimeMillis()));

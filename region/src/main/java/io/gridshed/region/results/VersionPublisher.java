@@ -114,8 +114,9 @@ final class VersionPublisher implements AutoCloseable {
             PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
             long readingsIndex = log.readBarrier().join();
             StoredReadings readings = new StoredReadings(
-                            source, readingsIndex, calculator.createParameters(cut, method, previous))
-                    .limitLookBack();
+                            source, readingsIndex, calculator.createParameters(cut, method, store.getVersions(eventId)))
+                    .limitToRetained(
+                            previous == null ? null : previous.getManifest().parameters());
             ResultSummary summary =
                     calculator.computeVersion(cut, readings, previous, _ -> {}).summary();
             return new RegionalView(
@@ -193,7 +194,7 @@ final class VersionPublisher implements AutoCloseable {
         PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
         RegionalManifest previousManifest = previous == null ? null : previous.getManifest();
         VerificationParameters requested =
-                calculator.createParameters(cut, selectMethod(request, previousManifest), previous);
+                calculator.createParameters(cut, selectMethod(request, previousManifest), store.getVersions(eventId));
         // Decided before the cut, so that a final version holds every reading that arrived in time.
         ResultStage stage = determineStage(requested, previousManifest);
 
@@ -202,7 +203,8 @@ final class VersionPublisher implements AutoCloseable {
                         .setBeginAttempt(
                                 BeginAttempt.newBuilder().addAllInputRanges(StoredReadings.listInputRanges(requested))))
                 .join();
-        StoredReadings readings = new StoredReadings(source, attemptId, requested).limitLookBack();
+        StoredReadings readings = new StoredReadings(source, attemptId, requested)
+                .limitToRetained(previousManifest == null ? null : previousManifest.parameters());
         VerificationParameters parameters = readings.parameters();
         var parts = new PartWriter(
                 attemptId,
@@ -230,7 +232,7 @@ final class VersionPublisher implements AutoCloseable {
                         previousManifest == null ? 1 : previousManifest.version() + 1),
                 previous == null ? "" : previous.published().hash(),
                 stage,
-                describeReason(request.getReason(), previousManifest),
+                describeReason(request.getReason(), previousManifest) + describeLookBack(requested, parameters),
                 Instant.ofEpochMilli(control.getRegionTimeMillis()),
                 new RegionalManifest.Cut(cut.controlIndex(), attemptId),
                 parameters,
@@ -269,6 +271,12 @@ final class VersionPublisher implements AutoCloseable {
                                 reason,
                                 previous.parameters().resolveMethodVersion(),
                                 VerificationParameters.METHOD_VERSION);
+    }
+
+    private static String describeLookBack(VerificationParameters requested, VerificationParameters retained) {
+        return retained.lookBackDays() == requested.lookBackDays()
+                ? ""
+                : "; retention limits the look-back to %d days".formatted(retained.lookBackDays());
     }
 
     private ResultStage determineStage(VerificationParameters parameters, @Nullable RegionalManifest previous) {

@@ -8,6 +8,7 @@ import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
+import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.task.TaskRunner;
 import java.util.ArrayList;
@@ -132,14 +133,15 @@ final class VersionScheduler {
 
     /** Method versions divide shared intervals differently, so a mix of them could credit one interval to two events. */
     private boolean sharesIntervalsWithNewerMethod(RegionEvent event, RegionalManifest newest) {
-        if (!newest.parameters().usesFirstMethodVersion()) {
+        int methodVersion = newest.parameters().resolveMethodVersion();
+        if (methodVersion == VerificationParameters.METHOD_VERSION) {
             return false;
         }
         EventWindow window = EventWindow.computeWindow(event, source.getIntervalSeconds());
         return control.getState().getEvents().stream().anyMatch(other -> {
             PublishedVersion version = Iterables.getLast(store.getVersions(other.getEventId()), null);
             return version != null
-                    && !version.getManifest().parameters().usesFirstMethodVersion()
+                    && version.getManifest().parameters().resolveMethodVersion() > methodVersion
                     && window.overlapsWindow(version.getManifest().parameters())
                     && RoaringBitmap.intersects(event.selectedDevices(), other.selectedDevices());
         });

@@ -207,7 +207,9 @@ class SegmentStoreTest {
                 endDevice,
                 toMillis(firstInterval),
                 toMillis(firstInterval + random.nextInt(100)),
-                random.nextBoolean() ? selected : null);
+                random.nextBoolean() ? selected : null,
+                /* includesAppliedIndexes= */ false,
+                /* comparesCurtailedSeconds= */ cut % 2 == 0);
     }
 
     private static ReadingQuery createFullQuery(long cut) {
@@ -255,13 +257,13 @@ class SegmentStoreTest {
                     && query.containsDevice(write.key().device())
                     && startMillis >= query.startMillis()
                     && startMillis < query.endMillis()) {
-                values.put(write.key(), applyWrite(values.get(write.key()), write));
+                values.put(write.key(), applyWrite(values.get(write.key()), write, query.comparesCurtailedSeconds()));
             }
         }
         return values;
     }
 
-    private static Value applyWrite(Value old, Write write) {
+    private static Value applyWrite(Value old, Write write, boolean comparesCurtailedSeconds) {
         if (write.isCorrection()) {
             int seconds = old == null ? 0 : old.curtailedSeconds();
             return new Value(write.wattHours(), seconds, ReadingFlags.PRESENT | ReadingFlags.CORRECTED);
@@ -270,7 +272,8 @@ class SegmentStoreTest {
             int flag = Math.abs((long) write.wattHours()) > LIMIT_WATT_HOURS ? ReadingFlags.IMPOSSIBLE : 0;
             return new Value(write.wattHours(), write.curtailedSeconds(), ReadingFlags.PRESENT | flag);
         }
-        boolean isEqual = old.wattHours() == write.wattHours() && old.curtailedSeconds() == write.curtailedSeconds();
+        boolean isEqual = old.wattHours() == write.wattHours()
+                && (!comparesCurtailedSeconds || old.curtailedSeconds() == write.curtailedSeconds());
         return isEqual || (old.flags() & ReadingFlags.CORRECTED) != 0
                 ? old
                 : new Value(old.wattHours(), old.curtailedSeconds(), old.flags() | ReadingFlags.CONFLICT);

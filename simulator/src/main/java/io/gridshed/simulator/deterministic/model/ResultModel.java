@@ -26,15 +26,7 @@ public final class ResultModel {
     private record Version(Chain chain, int number) {}
 
     /** The intervals of the treated devices: those in the window and its ramps, and those of them that count for the event. */
-    private record Content(Set<ReadingModel.Key> windowKeys, Set<ReadingModel.Key> creditedKeys) {
-        /** An offline device obeys one event while another takes it over and ends. The latter then keeps the device. */
-        boolean mayOwnAsRebound(ReadingModel.Key key) {
-            return !windowKeys.contains(key)
-                    && windowKeys.stream()
-                            .anyMatch(own ->
-                                    own.deviceId().equals(key.deviceId()) && own.startMillis() < key.startMillis());
-        }
-    }
+    private record Content(Set<ReadingModel.Key> windowKeys, Set<ReadingModel.Key> creditedKeys) {}
 
     private final ReadingModel readings;
     private final ModelReport report;
@@ -147,8 +139,7 @@ public final class ResultModel {
                 if (upload != null
                         && version.chain().eventId().equals(upload.eventId())
                         && upload.acknowledgedMicros() < requestedMicros
-                        && readings.isStable(key.deviceId())
-                        && settled.values().stream().noneMatch(other -> other.mayOwnAsRebound(key))) {
+                        && readings.isStable(key.deviceId())) {
                     report.checkCase(
                             Promise.P7,
                             owners.containsKey(key),

@@ -1,0 +1,210 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.VerificationParameters;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
+class ResultParticipantsTest {
+    private record Status(long appliedIndex, int curtailedSeconds) {}
+
+    private final RegionFixture region = RegionFixture.createRegion(1, 4);
+    private final Map<Integer, Status> statusByMinute = new HashMap<>();
+
+    @Test
+    void keepsTheFinishTimeThroughALaterCancel() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(10));
+        region.advanceTo(toMillis(30));
+
+        region.deliverEvent(createTimedSpec("A", 0, 10).setRevision(2).setIsCancelled(true));
+
+        assertThat(region.getEvent("A").wasFinishedBy(toMillis(10))).isTrue();
+        assertThat(region.getEvent("A").wasFinishedBy(toMillis(10) - 1)).isFalse();
+    }
+
+    @Test
+    void creditsNoIntervalAfterAMove() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(4) + 1);
+        region.applyChange(change -> change.setReleaseDevices(
+                ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void creditsTheRestOfALeaseThatADeviceWithoutStatusMayHaveObeyed() {
+        startEvent(createTimedSpec("A", 0, 30));
+        region.advanceTo(toMillis(3));
+        startEvent(createTimedSpec("B", 3, 5).setPriority(9));
+        reportStatus(0, 30, 0, 0);
+
+        assertThat(listCreditedMinutes("A"))
+                .isEqualTo(IntStream.range(0, 18)
+                        .filter(minute -> minute < 3 || minute >= 5)
+                        .boxed()
+                        .toList());
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    @Test
+    void followsTheCommandsOfADeviceWithoutReadings() {
+        displaceFromMinute3To5();
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    @Test
+    void followsTheCommandsOfAnOnlineDevice() {
+        displaceFromMinute3To5();
+        reportStatus(0, 3, getAssignmentIndex("A"), 60);
+        reportStatus(3, 5, getAssignmentIndex("B"), 60);
+        reportStatus(5, 10, region.state.getAppliedIndex(), 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    /** The device returns in the middle of minute 8, and then gets the release of B. */
+    @Test
+    void creditsAnOfflineDeviceToTheEventThatItObeyed() {
+        displaceFromMinute3To5();
+        reportStatus(0, 8, getAssignmentIndex("A"), 60);
+        reportStatus(8, 9, region.state.getAppliedIndex(), 30);
+        reportStatus(9, 10, region.state.getAppliedIndex(), 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+        assertThat(listCreditedMinutes("B")).isEmpty();
+    }
+
+    @Test
+    void creditsAScheduledEventThatAnOfflineDeviceBeganAfterItsDisplacement() {
+        startEvent(createTimedSpec("A", 4, 10));
+        region.advanceTo(toMillis(1));
+        startEvent(createTimedSpec("B", 1, 3).setPriority(9));
+        reportStatus(0, 4, getAssignmentIndex("A"), 0);
+        reportStatus(4, 10, getAssignmentIndex("A"), 60);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6, 7, 8, 9);
+    }
+
+    @Test
+    void leavesALongPostponementOutOfTheRampIn() {
+        int weekMinutes = 7 * 24 * 60;
+        startEvent(createTimedSpec("A", 5, 10).setRampInMillis(300_000));
+        region.advanceTo(toMillis(2));
+        region.deliverEvent(createTimedSpec("A", weekMinutes + 5, weekMinutes + 10)
+                .setRampInMillis(300_000)
+                .setRevision(2));
+
+        assertThat(EventWindow.computeWindow(region.getEvent("A"), 60).rampInStartMillis())
+                .isEqualTo(toMillis(weekMinutes));
+    }
+
+    private void displaceFromMinute3To5() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(3));
+        startEvent(createTimedSpec("B", 3, 60).setPriority(9));
+        region.advanceTo(toMillis(5));
+        region.deliverEvent(createTimedSpec("B", 3, 60).setRevision(2).setIsCancelled(true));
+    }
+
+    private void startEvent(EventSpec.Builder spec) {
+        region.deliverEvent(spec);
+        long beginMillis = spec.getStartMillis() - spec.getRampInMillis();
+        region.applyRound(region.planRound(spec.getEventId(), RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(beginMillis > region.nowMillis ? beginMillis : 0));
+    }
+
+    private long getAssignmentIndex(String eventId) {
+        return region.getEvent(eventId).changes().getFirst().logIndex();
+    }
+
+    private void reportStatus(int startMinute, int endMinute, long appliedIndex, int curtailedSeconds) {
+        IntStream.range(startMinute, endMinute)
+                .forEach(minute -> statusByMinute.put(minute, new Status(appliedIndex, curtailedSeconds)));
+    }
+
+    private List<Integer> listCreditedMinutes(String eventId) {
+        region.advanceTo(toMillis(100));
+        RegionEvent event = region.getEvent(eventId);
+        EventWindow window = EventWindow.computeWindow(event, 60);
+        VerificationParameters parameters = new VerificationParameters(
+                        BaselineMethod.CONTROL_GROUP,
+                        Instant.ofEpochMilli(window.startMillis()),
+                        Instant.ofEpochMilli(window.endMillis()),
+                        60,
+                        ZoneOffset.UTC,
+                        List.of(),
+                        List.of(),
+                        0,
+                        1)
+                .withEventFacts(EventParticipants.describeEvent(event, 60, region.nowMillis));
+        int startMinute = (int) ((window.startMillis() - START_MILLIS) / 60_000);
+        List<RegionEvent> otherEvents = region.state.getEvents().stream()
+                .filter(other -> !other.getEventId().equals(eventId))
+                .toList();
+        List<IntervalRange> excluded = new EventParticipants(
+                        event,
+                        otherEvents,
+                        region.state.getRegistry(),
+                        parameters,
+                        List.of(),
+                        createLoader(startMinute))
+                .listParticipants(0, List.of())
+                .getFirst()
+                .excludedIntervals();
+        return IntStream.range(0, parameters.countWindowIntervals())
+                .filter(offset ->
+                        excluded.stream().allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
+                .mapToObj(offset -> startMinute + offset)
+                .toList();
+    }
+
+    private ReadingLoader createLoader(int windowStartMinute) {
+        return (firstIndex, endIndex, intervals) -> {
+            var query = new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L);
+            var block = new ReadingBlock(query.withAppliedIndexes(), 60);
+            for (int column = 0; column < intervals.countIntervals(); column++) {
+                Status status = statusByMinute.get(windowStartMinute + intervals.start() + column);
+                if (status != null) {
+                    block.recordAppliedIndex(0, column, 1, status.appliedIndex());
+                    block.addReading(0, column, 0, status.curtailedSeconds(), /* isImpossible= */ false);
+                }
+            }
+            return block;
+        };
+    }
+
+    private static EventSpec.Builder createTimedSpec(String eventId, int startMinute, int endMinute) {
+        return createSpec(eventId, 1)
+                .setStartMillis(toMillis(startMinute))
+                .setEndMillis(toMillis(endMinute))
+                .setRestoreWindowMillis(0);
+    }
+
+    private static long toMillis(int minute) {
+        return START_MILLIS + minute * 60_000L;
+    }
+}
