@@ -60,8 +60,8 @@ last two seeds take another course with it and prove nothing.
 | 69481 (f3850a0) | Restore of the center | Only a former region had received a key rotation, which the restore lost. The device moved back, and the cell kept the old unit's opt-out under the new key. | The restore completes the rotation. An adoption drops the opt-out of an older key. | `RestoreTest`, for the restore |
 | 28389 (f3850a0) | Model | An amended event ended, its cell was rebuilt, and the center was restored from a backup older than the amend. No site had the amend. | The model allows the backup's end in that case. | None |
 
-## Open: readings between a removal and an enrollment elsewhere
+## Readings between a removal and an enrollment elsewhere
 
 Seeds 200,001 to 201,000 at 303739ad had one failure, seed 200459. North acknowledged three readings that a device had made after its removal, and stored them.
 The device was later enrolled in south, which owns it from the removal on, so the readings are now at a region that does not own them. None is lost or
-stored twice, but south's baselines cannot read them. We have not checked whether the code before readings in keepalives can do the same.
+stored twice, but south's baselines cannot read them. The cause was [a lagging node](bug-lagging-node-stores-readings.md).
