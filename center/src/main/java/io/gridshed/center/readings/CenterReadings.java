@@ -79,7 +79,7 @@ public final class CenterReadings {
     /** @param reason null for an import */
     private void acceptFile(Request request, @Nullable String reason, OutputStream output) throws IOException {
         if (!filePermits.tryAcquire()) {
-            throw ProblemType.REFUSED.createException(
+            throw ProblemType.OVERLOADED.createException(
                     "This node is already processing " + MAX_CONCURRENT_FILE_COUNT + " readings files");
         }
         try (SeekableByteChannel batches = context.openTemporaryFile()) {

@@ -1,6 +1,7 @@
 package io.gridshed.cli.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -9,6 +10,13 @@ import io.gridshed.cli.Main;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingsClient;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
@@ -34,6 +42,8 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +55,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -202,6 +213,47 @@ class ReadingsCommandTest {
                             "line 6: -900 Wh in 300 s is impossible for device_id=e, which has meter_min_kw=-10.0");
         }
         assertThat(readValues("e")).containsExactly(10, 40, null);
+    }
+
+    /** The store's partitions start at midnight UTC and every six hours after it. */
+    @Test
+    void reportsAConflictWithARowThatCrossesAPartitionBoundary() throws IOException {
+        Instant midnight = START.truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(3));
+        String file = HEADER + "e,%s,3600,1200\ne,%s,300,7\n".formatted(midnight.minusSeconds(1800), midnight);
+
+        assertThat(sendFile(file, "readings", "import").output()).contains("1 counted, 0 repeated, 1 conflicted");
+    }
+
+    @Test
+    void answersAFileAboveTheLimitWithAStatusThatIsNotFinal() throws IOException {
+        var cluster = new ClusterDirectory(directory.resolve("cluster/cluster.yaml"));
+        List<NodeConfig> nodes = cluster.readConfig().getSiteNodes(ClusterConfig.CENTER);
+        ApiRequest request = ApiRequest.createRequest("POST", ReadingsClient.IMPORT_PATH)
+                .withQuery("dry_run", true)
+                .withFile(
+                        MediaTypes.CSV,
+                        Files.writeString(directory.resolve("small.csv"), HEADER + formatRow("e", 0, "10")));
+        var unfinishedRequest = new ApiRequest(
+                "POST",
+                request.target(),
+                MediaTypes.CSV,
+                BodyPublishers.concat(
+                        request.body(), BodyPublishers.fromPublisher(new SubmissionPublisher<ByteBuffer>())),
+                null,
+                request.attemptTimeout(),
+                null);
+
+        try (OperatorClient client = OperatorClient.connectToSite(cluster, nodes, Duration.ZERO)) {
+            await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+                var _ = CompletableFuture.runAsync(
+                        () -> client.sendUpload(unfinishedRequest, ReadingFileReport.class, _ -> {}),
+                        Thread::startVirtualThread);
+                assertThatThrownBy(() -> client.sendUpload(request, ReadingFileReport.class, _ -> {}))
+                        .isInstanceOfSatisfying(
+                                ProblemException.class,
+                                e -> assertThat(e.getProblem().status()).isEqualTo(429));
+            });
+        }
     }
 
     @Test

@@ -16,9 +16,11 @@ import io.gridshed.server.readings.proto.ReadingFileReply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -36,7 +38,12 @@ final class FileComparison {
     private final List<ReadingBatch> batches = new ArrayList<>();
     private final ReadingChunk.Builder chunk;
 
+    /** The readings that earlier groups added to each partition into which a row of the preceding one extends. */
+    private final Map<ReadKey, List<AddedReading>> sharedReadings = new HashMap<>();
+
     private record ReadKey(int deviceGroup, long partition) {}
+
+    private record AddedReading(int deviceIndex, long startMillis, int wattHours) {}
 
     /** One row, which covers {@code run.getReadingsPerRow()} intervals from {@code blockOffset}. */
     private record Row(FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, long wattHours) {
@@ -56,10 +63,18 @@ final class FileComparison {
     void compareRuns(List<FileRun> runs, ReadingSource source, long readingsIndex) {
         var groups =
                 runs.stream().collect(Collectors.groupingBy(this::toReadKey, LinkedHashMap::new, Collectors.toList()));
-        for (List<FileRun> group : groups.values()) {
-            ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
-            group.forEach(run -> compareRun(run, stored));
+        for (FileRun run : runs) {
+            ReadKey lastKey = toReadKey(run.deviceIndex(), run.chunk().getLastIntervalStartMillis());
+            if (!lastKey.equals(toReadKey(run))) {
+                sharedReadings.putIfAbsent(lastKey, new ArrayList<>());
+            }
         }
+        groups.forEach((key, group) -> {
+            ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
+            addSharedReadings(key, stored);
+            addSharedReadings(new ReadKey(key.deviceGroup(), key.partition() + 1), stored);
+            group.forEach(run -> compareRun(run, stored));
+        });
     }
 
     ReadingFileReply getReply() {
@@ -72,8 +87,21 @@ final class FileComparison {
     }
 
     private ReadKey toReadKey(FileRun run) {
-        return new ReadKey(
-                run.deviceIndex() / DEVICES_PER_READ, grid.getPartition(grid.getInterval(run.getStartMillis(0))));
+        return toReadKey(run.deviceIndex(), run.getStartMillis(0));
+    }
+
+    private ReadKey toReadKey(int deviceIndex, long startMillis) {
+        return new ReadKey(deviceIndex / DEVICES_PER_READ, grid.getPartition(grid.getInterval(startMillis)));
+    }
+
+    private void addSharedReadings(ReadKey key, ReadingBlock stored) {
+        ReadingQuery query = stored.getQuery();
+        for (AddedReading reading : sharedReadings.getOrDefault(key, List.of())) {
+            if (reading.startMillis() >= query.startMillis() && reading.startMillis() < query.endMillis()) {
+                int offset = (int) grid.getInterval(reading.startMillis() - query.startMillis());
+                stored.addReading(reading.deviceIndex(), offset, reading.wattHours(), 0, /* isImpossible= */ false);
+            }
+        }
     }
 
     private static ReadingBlock readStoredBlock(List<FileRun> group, ReadingSource source, long readingsIndex) {
@@ -200,6 +228,10 @@ final class FileComparison {
         int deviceIndex = row.run().deviceIndex();
         row.stored().addReading(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, /* isImpossible= */ false);
         long startMillis = row.run().getStartMillis(row.readingOffset() + part);
+        List<AddedReading> shared = sharedReadings.get(toReadKey(deviceIndex, startMillis));
+        if (shared != null) {
+            shared.add(new AddedReading(deviceIndex, startMillis, (int) wattHours));
+        }
         if (!chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0)) {
             finishChunk(deviceIndex);
             chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0);
