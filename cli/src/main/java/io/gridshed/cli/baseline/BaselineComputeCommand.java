@@ -101,8 +101,8 @@ final class BaselineComputeCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "Use the difference of the means, not their ratio, if the controls are fewer than N times the squared"
-                            + " coefficient of variation of the profiles (default: 1; a cluster uses 150).")
-    private int minimumControlCount = 1;
+                            + " coefficient of variation of the profiles (default: ${DEFAULT-VALUE}, as in a cluster).")
+    private int minimumControlCount = VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT;
 
     @Override
     public Integer call() throws IOException {

@@ -78,7 +78,16 @@ class BaselineComputeTest {
         addStandardDevice("home");
         addDevice("control", (daysAgo, _) -> daysAgo > 0 ? 2000 : 3000);
 
-        assertThat(computeRow("control_group", "--control-ids", "control")).containsEntry("shed_wh", "3610");
+        assertThat(computeRow("control_group", "--control-ids", "control", "--minimum-control-count", "1"))
+                .containsEntry("shed_wh", "3610");
+    }
+
+    @Test
+    void takesNoRatioFromOneControlByDefault() throws IOException {
+        addStandardDevice("home");
+        addDevice("control", (daysAgo, _) -> daysAgo > 0 ? 2000 : 3000);
+
+        assertThat(computeRow("control_group", "--control-ids", "control")).containsEntry("shed_wh", "5007");
     }
 
     @Test
