@@ -22,7 +22,8 @@ import { renderSupersededNotice } from "./result.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 
-/** @typedef {Awaited<ReturnType<typeof fetchProof>>} CheckedProof */
+/** @typedef {Awaited<ReturnType<typeof fetchProof>>} DeviceProofs */
+/** @typedef {{ manifest: Api.RegionalManifest, proof: Api.DeviceProof, checks: Awaited<ReturnType<typeof checkProof>> }} CheckedProof */
 
 /**
  * @param {Context} context
@@ -44,17 +45,20 @@ export function createProofPage(context, parameters) {
           version !== undefined &&
             renderLink(`Event ${eventId}, version ${version}`, "result", { event: eventId, version }),
         ),
-        renderResource(resource, (checked) => [
-          renderSupersededNotice(checked.event.manifest, checked.versions, "proof", { device: deviceId }),
-          html.div({ class: "columns" }, renderRow(checked), renderChecks(checked)),
-          renderReadings(context, checked.proof, checked.manifest),
-          renderPanel(
-            "Merkle path, from the row to the root",
-            renderTable("Merkle path", checked.proof.merkle_path, [
-              ["Sibling", (step) => (step.is_sibling_left ? "Left" : "Right")],
-              ["Hash", (step) => html.code(step.sibling_hash)],
-            ]),
-          ),
+        renderResource(resource, (proofs) => [
+          renderSupersededNotice(proofs.event.manifest, proofs.versions, "proof", { device: deviceId }),
+          renderRegions(proofs),
+          proofs.rows.map((checked) => [
+            html.div({ class: "columns" }, renderRow(checked), renderChecks(checked, proofs)),
+            renderReadings(context, checked.proof, checked.manifest),
+            renderPanel(
+              "Merkle path, from the row to the root",
+              renderTable("Merkle path", checked.proof.merkle_path, [
+                ["Sibling", (step) => (step.is_sibling_left ? "Left" : "Right")],
+                ["Hash", (step) => html.code(step.sibling_hash)],
+              ]),
+            ),
+          ]),
         ]),
       ];
     },
@@ -62,7 +66,7 @@ export function createProofPage(context, parameters) {
 }
 
 /**
- * Asks each region of the version in turn, since the device may have moved.
+ * Asks every region of the version, since a device that moved during the event can have a row in each.
  *
  * @param {Context} context
  * @param {string} eventId
@@ -82,18 +86,46 @@ async function fetchProof({ api }, eventId, deviceId, versionNumber) {
   let failure = new Error(
     `Device ${deviceId} has no row in version ${event.manifest.version}${missingRegions && `, which lacks ${missingRegions}`}.`,
   );
+  /** @type {CheckedProof[]} */
+  const rows = [];
+  const failedRegions = [];
   for (const { manifest } of version.regions) {
     try {
       /** @type {Api.DeviceProof} */
       const proof = await api.readJson(getVersionPath(manifest) + encodePath`/proof?device_id=${deviceId}`);
-      return { event, versions, manifest, proof, checks: await checkProof(proof, event) };
+      rows.push({ manifest, proof, checks: await checkProof(proof, event) });
     } catch (error) {
       if (!(error instanceof ApiError && error.hasType("not-found"))) {
         failure = error;
+        failedRegions.push(manifest.region);
       }
     }
   }
-  throw failure;
+  if (rows.length === 0) {
+    throw failure;
+  }
+  rows.sort(
+    (first, second) => Number(second.proof.row.participant.treated) - Number(first.proof.row.participant.treated),
+  );
+  return { event, versions, rows, failedRegions };
+}
+
+/** @param {DeviceProofs} proofs */
+function renderRegions({ rows, failedRegions }) {
+  const totalWh = rows.reduce((sum, { proof }) => sum + proof.row.shed_wh, 0);
+  const regions = rows.map(({ manifest }) => manifest.region).join(" and ");
+  return [
+    rows.length > 1 &&
+      renderPanel(
+        "Total",
+        html.p(html.strong(`${formatNumber(totalWh)} Wh`), ` shed, in the rows of ${regions} below.`),
+      ),
+    failedRegions.length > 0 &&
+      html.p(
+        renderBadge("warning", "Incomplete"),
+        ` No answer from ${failedRegions.join(", ")}, which may have another row of this device.`,
+      ),
+  ];
 }
 
 /** @param {CheckedProof} checked */
@@ -126,10 +158,15 @@ function renderRow({ proof: { row }, manifest }) {
   ]);
 }
 
-/** @param {CheckedProof} checked */
-function renderChecks({ event, proof, checks }) {
+/**
+ * @param {CheckedProof} checked
+ * @param {DeviceProofs} proofs
+ */
+function renderChecks({ checks }, { event, rows }) {
+  const [device, ...otherRows] = rows.map(({ proof }) => proof);
+  const content = { event_manifest: event.signed, device, other_regions: otherRows.length > 0 ? otherRows : undefined };
   const fileName = `proof-${event.manifest.event_id}-v${event.manifest.version}.json`;
-  const saveProof = () => downloadFile(fileName, [JSON.stringify({ event_manifest: event.signed, device: proof })]);
+  const saveProof = () => downloadFile(fileName, [JSON.stringify(content)]);
   return renderPanel(
     "Hashes, recomputed in this browser",
     [

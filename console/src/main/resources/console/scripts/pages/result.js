@@ -63,7 +63,12 @@ export function createResultPage(context, parameters) {
         const request = { method: "POST", path, body: { reason: values.getText("reason") } };
         /** @type {Api.ResultVersion} */
         const newest = await context.api.sendChange(request, crypto.randomUUID());
-        context.showNotice("good", `The newest version of ${eventId} is ${newest.event.manifest.version}.`);
+        const staleRegions = newest.stale_regions?.join(", ");
+        const staleText = staleRegions ? ` Not recomputed, so its earlier figures stay: ${staleRegions}.` : "";
+        context.showNotice(
+          staleRegions ? "warning" : "good",
+          `The newest version of ${eventId} is ${newest.event.manifest.version}.${staleText}`,
+        );
         location.assign(createAddress("result", { event: eventId, version: newest.event.manifest.version }));
         return undefined;
       },

@@ -21,7 +21,6 @@ class LaggingNodeUploadTest {
     private static final long INTERVAL_MILLIS = TestDevice.INTERVAL_SECONDS * 1000L;
 
     private final SimulatedCell cell = SimulatedCell.connectDevices(1, Map.of());
-    private final TestDevice device = cell.devices.getFirst();
 
     @ParameterizedTest
     @ValueSource(strings = {"", "south"})

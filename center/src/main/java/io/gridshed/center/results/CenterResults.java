@@ -159,7 +159,7 @@ public final class CenterResults implements AutoCloseable {
                                     + " would adjust its payments. Compare the method's view with the settlement, then confirm the change (--confirm, or confirm=true).")
                             .formatted(body.method(), eventId));
         }
-        audit.recordRequest(Caller.fromRequest(request), "change_result_method", List.of(eventId, body));
+        audit.recordRequest(Caller.fromRequest(request), VersionLog.METHOD_CHANGE_ACTION, List.of(eventId, body));
         return collector.changeMethod(VersionRequests.createMethodChange(body, eventId, request.getPrincipal()));
     }
 

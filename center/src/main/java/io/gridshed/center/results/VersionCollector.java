@@ -81,7 +81,14 @@ final class VersionCollector {
         if (answers.isEmpty()) {
             throw reportFailures(failures);
         }
-        return versions.publishVersion(request.getEventId(), answers, this::isSuccessor);
+        ResultVersion version = versions.publishVersion(request.getEventId(), answers, this::isSuccessor);
+        List<String> answeredRegions =
+                Lists.transform(answers, answer -> answer.manifest().region());
+        List<String> staleRegions = version.listRegionalManifests().stream()
+                .map(RegionalManifest::region)
+                .filter(region -> !answeredRegions.contains(region))
+                .toList();
+        return staleRegions.isEmpty() ? version : new ResultVersion(version.event(), version.regions(), staleRegions);
     }
 
     /** Sums the views of the regions that answer. Thread-safe. */
@@ -101,14 +108,25 @@ final class VersionCollector {
                 views);
     }
 
-    /** Changes no region's method unless each region that knows the event has just computed it. Thread-safe. */
+    /**
+     * Changes no region's method unless each region that knows the event has just computed it, and the audit log has no later
+     * change to another method. Thread-safe.
+     */
     ResultVersion changeMethod(VersionRequest request) {
+        if (isSuperseded(request)) {
+            return findEarlierOutcome(request);
+        }
         Queue<Status> failures = new ConcurrentLinkedQueue<>();
         computeRegionalViews(request.getEventId(), request.getMethod(), failures);
         failures.removeIf(status -> status.getCode() == Status.Code.NOT_FOUND);
         if (!failures.isEmpty()) {
             throw ProblemType.REFUSED.createException(
                     "The method is unchanged, because a region cannot compute it: " + describeFailures(failures));
+        }
+        // The views may have taken minutes, in which another attempt of this request and a later change can have
+        // finished.
+        if (isSuperseded(request)) {
+            return findEarlierOutcome(request);
         }
         ResultVersion version = requestVersion(request);
         List<String> unchangedRegions = version.listRegionalManifests().stream()
@@ -120,6 +138,27 @@ final class VersionCollector {
                     .formatted(unchangedRegions, request.getMethod()));
         }
         return version;
+    }
+
+    private boolean isSuperseded(VersionRequest request) {
+        return versions.log()
+                .findRequestedMethod(request.getEventId())
+                .filter(method -> !method.equals(request.getMethod()))
+                .isPresent();
+    }
+
+    /** Returns the first version with the method of {@code request} in every region, from the one that it published on. */
+    private ResultVersion findEarlierOutcome(VersionRequest request) {
+        return versions.listVersions(request.getEventId()).stream()
+                .dropWhile(version -> version.listRegionalManifests().stream()
+                        .noneMatch(regional -> regional.reason().startsWith(request.getReason())))
+                .filter(version -> version.listRegionalManifests().stream()
+                        .allMatch(regional ->
+                                regional.parameters().method().toString().equals(request.getMethod())))
+                .findFirst()
+                .orElseThrow(() -> ProblemType.REFUSED.createException(
+                        "A later request has superseded the change to method=%s. To change the method again, use a new idempotency key."
+                                .formatted(request.getMethod())));
     }
 
     /** Lists what the regions have published by themselves, and asks missing regions again. Not thread-safe. */

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** What the result subsystem needs of the center's replicated log. Calls block, and fail without a quorum. */
 public interface VersionLog {
+    /** The audit action of a change of method. Its arguments are the event and the request. */
+    String METHOD_CHANGE_ACTION = "change_result_method";
+
     /** Commits a version, which may be rejected. */
     ResultEntryOutcome appendEntry(EventVersionEntry entry);
 
@@ -17,6 +20,9 @@ public interface VersionLog {
 
     /** Returns the lowest number that a new version of an accepted event may have. A restore raises it. */
     int getMinVersion(String eventId);
+
+    /** Returns the method of the event's newest change in the audit log. */
+    Optional<String> findRequestedMethod(String eventId);
 
     /** Returns the regions of an accepted event. */
     Optional<List<String>> findRegions(String eventId);

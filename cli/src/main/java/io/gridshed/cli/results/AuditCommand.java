@@ -9,7 +9,6 @@ import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.results.EventManifest;
-import io.gridshed.core.verification.ResultRow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -93,21 +93,25 @@ final class AuditCommand implements Callable<Integer> {
 
     private String auditProof(List<PublicKey> publicKeys, String expectedHash) throws IOException {
         ProofDocument proof;
-        EventManifest manifest;
+        ProofDocument.Outcome outcome;
         try {
             proof = RequiredFields.JSON.readValue(path.toFile(), ProofDocument.class);
-            manifest = proof.auditProof(path, publicKeys, expectedHash);
+            outcome = proof.auditProof(path, publicKeys, expectedHash);
         } catch (JsonProcessingException e) {
             throw new AuditFinding(path, "not the output of 'results proof --json': " + Mappers.describeError(e));
         } catch (IllegalArgumentException e) {
             throw new AuditFinding(path, "the proof is malformed: " + e.getMessage());
         }
-        ResultRow row = proof.device().row();
-        return "PASSED: event %s, version %d: device %s shed %d Wh."
+        EventManifest manifest = outcome.manifest();
+        Map<String, Long> shedWhByRegion = outcome.shedWhByRegion();
+        return "PASSED: event %s, version %d: device %s shed %d Wh%s."
                 .formatted(
                         manifest.eventId(),
                         manifest.version(),
-                        row.participant().deviceId(),
-                        row.shedWh());
+                        proof.device().row().participant().deviceId(),
+                        shedWhByRegion.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum(),
+                        manifest.regions().size() == 1 ? "" : " in " + String.join(" and ", shedWhByRegion.keySet()));
     }
 }

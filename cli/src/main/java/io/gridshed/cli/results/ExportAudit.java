@@ -1,5 +1,6 @@
 package io.gridshed.cli.results;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.format.InvalidInputException;
@@ -15,15 +16,20 @@ import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -63,6 +69,8 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
                             RegionalManifest.class));
         }
         versions.forEach(version -> checkReferences(version.manifest(), regionalChains));
+
+        checkNoOtherEntries(versions, regionalChains);
 
         GroupTotals totals = new GroupTotals(newest.manifest());
         List<RegionalManifest> newestRegional = new ArrayList<>();
@@ -164,6 +172,28 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
             throw new AuditFinding(
                     layout.getVersionDirectory(manifest.version()).resolve(ExportLayout.MANIFEST_FILE),
                     "totals is not the sum of the regional totals");
+        }
+    }
+
+    /** Hidden files, and notes or keys beside {@code totals.csv}, cannot be mistaken for a part of a version. */
+    private void checkNoOtherEntries(
+            List<PublishedManifest<EventManifest>> versions,
+            Map<String, List<PublishedManifest<RegionalManifest>>> regionalChains)
+            throws IOException {
+        Set<Path> expected = new HashSet<>();
+        versions.forEach(version -> expected.addAll(ExportLayout.listManifestFiles(
+                layout.getVersionDirectory(version.manifest().version()))));
+        regionalChains.forEach((region, chain) -> chain.forEach(version -> expected.addAll(
+                layout.listRegionalFiles(region, version.manifest().version()))));
+        try (Stream<Path> entries = Files.walk(layout.directory(), FileVisitOption.FOLLOW_LINKS)) {
+            Optional<Path> unexpected = entries.filter(Files::isRegularFile)
+                    .filter(file -> layout.directory().relativize(file).getNameCount() > 1 && !expected.contains(file))
+                    .filter(file -> Streams.stream(layout.directory().relativize(file))
+                            .noneMatch(name -> name.toString().startsWith(".")))
+                    .min(Comparator.naturalOrder());
+            if (unexpected.isPresent()) {
+                throw new AuditFinding(unexpected.get(), "the file is not part of a signed version");
+            }
         }
     }
 

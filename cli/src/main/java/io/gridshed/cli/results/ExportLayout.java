@@ -5,6 +5,7 @@ import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.RowCodec;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The files of an export. */
 record ExportLayout(Path directory) {
@@ -38,6 +39,17 @@ record ExportLayout(Path directory) {
 
     Path getRegionalDirectory(String region, int version) {
         return getRegionDirectory(region).resolve(VERSION_PREFIX + version);
+    }
+
+    static List<Path> listManifestFiles(Path versionDirectory) {
+        return List.of(versionDirectory.resolve(MANIFEST_FILE), versionDirectory.resolve(SIGNATURE_FILE));
+    }
+
+    /** Returns the files that a regional version has in a complete export. */
+    List<Path> listRegionalFiles(String region, int version) {
+        return Stream.of(MANIFEST_FILE, SIGNATURE_FILE, PAGES_FILE, ROWS_FILE, READINGS_FILE)
+                .map(getRegionalDirectory(region, version)::resolve)
+                .toList();
     }
 
     Path getIntervalsFile() {

@@ -52,6 +52,14 @@ final class ExportedPages implements Closeable {
             this.file = file;
             reader = closer.register(CsvReader.openReader(file, columnNames));
             columns = columnNames.stream().map(reader::getColumn).toList();
+            // The reader skips title lines and other columns, which another program would take for a part of the table.
+            if (reader.getLineNumber() != 1) {
+                throw new AuditFinding(
+                        file + ", line 1", "the lines above the header are not part of the signed version");
+            }
+            if (reader.getColumnCount() != columnNames.size()) {
+                throw createFinding("the header has other columns than " + columnNames);
+            }
             advanceRow();
         }
 

@@ -1,5 +1,6 @@
 package io.gridshed.cli.results;
 
+import com.google.common.collect.Lists;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.client.http.ProblemException;
@@ -17,9 +18,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +31,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "proof",
-        description = "Show one device's row with its commands, readings, baseline and Merkle path, and recompute it.")
+        description =
+                "Show one device's rows with their commands, readings, baseline and Merkle path, and recompute them.  Exits 3 if a region does not answer.")
 final class ProofCommand extends OperatorCommand {
     @Parameters(index = "0", paramLabel = "EVENT_ID")
     private String eventId = "";
@@ -45,44 +50,82 @@ final class ProofCommand extends OperatorCommand {
         ResultsClient client = new ResultsClient(operatorClient);
         VersionHistory history = VersionHistory.fetchHistory(client, eventId);
         ResultVersion version = history.getVersion(versionNumber);
-        RegionalProof regional = findProof(history, version);
-        printResult(new ProofDocument(version.event().signed(), regional.proof), out -> {
-            out.printf(
-                    "Event %s, version %d, hash %s%n",
-                    eventId,
-                    version.event().manifest().version(),
-                    version.event().hash());
-            printProof(out, regional.manifest, regional.proof);
-        });
-        Optional<String> defect = regional.proof.findDefect(regional.manifest);
+        Map<String, ProblemException> failuresByRegion = new TreeMap<>();
+        List<RegionalProof> proofs = findProofs(history, version, failuresByRegion);
+        printResult(
+                ProofDocument.createDocument(version.event().signed(), Lists.transform(proofs, RegionalProof::proof)),
+                out -> {
+                    out.printf(
+                            "Event %s, version %d, hash %s%n",
+                            eventId,
+                            version.event().manifest().version(),
+                            version.event().hash());
+                    if (proofs.size() > 1) {
+                        out.printf(
+                                "The device has a row in each of %d regions, and shed %d Wh in total.%n",
+                                proofs.size(),
+                                proofs.stream()
+                                        .mapToLong(
+                                                regional -> regional.proof.row().shedWh())
+                                        .sum());
+                    }
+                    proofs.forEach(regional -> printProof(out, regional.manifest, regional.proof));
+                    out.println(ResultText.PRECISION_NOTE);
+                });
+        failuresByRegion.forEach((region, failure) -> getErr().println("INCOMPLETE: region=" + region
+                + " may have another row of the device: " + failure.getMessage()));
+        Optional<String> defect = proofs.stream()
+                .flatMap(regional -> regional.proof.findDefect(regional.manifest).stream())
+                .findFirst();
         getErr().println(defect.map(text -> "FAILED: " + text)
                 .orElse("The row was recomputed from these readings, and its Merkle path leads to the manifest."));
-        return defect.isPresent() ? ExitStatus.FAILURE : ExitStatus.SUCCESS;
+        return defect.isPresent()
+                ? ExitStatus.FAILURE
+                : failuresByRegion.isEmpty() ? ExitStatus.SUCCESS : ExitStatus.PENDING;
     }
 
-    /** Asks each region in turn, since the device may have moved. An unreachable region matters only if none has it. */
-    private RegionalProof findProof(VersionHistory history, ResultVersion version) {
-        List<String> missingRegions = version.event().manifest().missingRegions();
-        ProblemException failure =
-                ProblemType.NOT_FOUND.createException("device_id=%s has no row in version %d of event_id=%s%s"
-                        .formatted(
-                                deviceId,
-                                version.event().manifest().version(),
-                                eventId,
-                                missingRegions.isEmpty() ? "" : ", which lacks the regions " + missingRegions));
+    /** Asks every region, since a device that moved during the event can have a row in each. Treated rows come first. */
+    private List<RegionalProof> findProofs(
+            VersionHistory history, ResultVersion version, Map<String, ProblemException> failuresByRegion) {
+        List<RegionalProof> proofs = new ArrayList<>();
         for (PublishedManifest<RegionalManifest> regional : version.regions()) {
             try {
-                return new RegionalProof(
-                        regional.manifest(), history.client().readProof(regional.manifest(), deviceId));
+                findProof(history, regional).ifPresent(proofs::add);
             } catch (ProblemException e) {
-                if (e.getProblem().status() != ProblemType.NOT_FOUND.getStatusCode()) {
-                    failure = e;
-                }
+                failuresByRegion.put(regional.manifest().region(), e);
             }
         }
-        // Lost rows have status 404 too, and must not be reported as a device without a row.
-        version.regions().forEach(history::fetchRegionalChain);
-        throw failure;
+        if (proofs.isEmpty()) {
+            List<String> missingRegions = version.event().manifest().missingRegions();
+            throw failuresByRegion.values().stream()
+                    .findFirst()
+                    .orElseGet(() -> ProblemType.NOT_FOUND.createException(
+                            "device_id=%s has no row in version %d of event_id=%s%s"
+                                    .formatted(
+                                            deviceId,
+                                            version.event().manifest().version(),
+                                            eventId,
+                                            missingRegions.isEmpty()
+                                                    ? ""
+                                                    : ", which lacks the regions " + missingRegions)));
+        }
+        proofs.sort(Comparator.comparing(
+                regional -> !regional.proof.row().participant().treated()));
+        return proofs;
+    }
+
+    private Optional<RegionalProof> findProof(VersionHistory history, PublishedManifest<RegionalManifest> regional) {
+        try {
+            return Optional.of(
+                    new RegionalProof(regional.manifest(), history.client().readProof(regional.manifest(), deviceId)));
+        } catch (ProblemException e) {
+            if (e.getProblem().status() != ProblemType.NOT_FOUND.getStatusCode()) {
+                throw e;
+            }
+            // Lost rows have status 404 too, and must not be reported as a device without a row.
+            history.fetchRegionalChain(regional);
+            return Optional.empty();
+        }
     }
 
     private static void printProof(PrintWriter out, RegionalManifest manifest, DeviceProof proof) {
@@ -120,6 +163,5 @@ final class ProofCommand extends OperatorCommand {
                 .forEach(
                         step -> out.printf("  %-5s %s%n", step.isSiblingLeft() ? "left" : "right", step.siblingHash()));
         out.println();
-        out.println(ResultText.PRECISION_NOTE);
     }
 }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "request",
         description =
-                "Publish a version with all present data, unless the newest has it. Exits 3 if a region is missing.")
+                "Publish a version with all present data, unless the newest has it. Exits 3 if a region is missing or was not recomputed.")
 final class RequestCommand extends OperatorCommand {
     @Parameters(paramLabel = "EVENT_ID")
     private String eventId = "";
@@ -36,6 +36,10 @@ final class RequestCommand extends OperatorCommand {
         getErr().println("Verifying event " + eventId + "...");
         ResultVersion version = new ResultsClient(client).requestVersion(eventId, request);
         printResult(version, out -> ShowCommand.printVersion(out, version));
+        if (version.staleRegions() != null) {
+            getErr().println("NOT RECOMPUTED: regions=" + version.staleRegions() + " keep their earlier version.");
+            return ExitStatus.PENDING;
+        }
         return version.event().manifest().missingRegions().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.PENDING;
     }
 }

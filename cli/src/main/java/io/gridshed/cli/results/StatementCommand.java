@@ -18,13 +18,16 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,11 +111,16 @@ final class StatementCommand extends OperatorCommand {
         Map<String, SettledEvent> previousEvents = new TreeMap<>();
         previous.events().forEach(event -> previousEvents.put(event.eventId(), event));
         Map<String, SettledEvent> events = new TreeMap<>();
-        for (ResultVersion version : client.listNewestVersions()) {
+        List<ResultVersion> versions = client.listNewestVersions();
+        Map<String, EventSummary> summaries = new TreeMap<>();
+        operatorClient
+                .listAll(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class)
+                .forEach(summary -> summaries.put(summary.eventId(), summary));
+        for (ResultVersion version : versions) {
             EventManifest manifest = version.event().manifest();
             SettledEvent settled = previousEvents.remove(manifest.eventId());
-            Instant eventStart =
-                    version.regions().getFirst().manifest().parameters().windowStart();
+            EventSummary summary = summaries.get(manifest.eventId());
+            Instant eventStart = summary == null ? findWindowStart(version) : summary.start();
             if (settled != null || series.contains(eventStart)) {
                 getErr().println("Reading event " + manifest.eventId() + ", version " + manifest.version());
                 boolean isInPeriod = settled == null && !eventStart.isBefore(previous.periodEnd());
@@ -120,8 +128,7 @@ final class StatementCommand extends OperatorCommand {
             }
         }
         previousEvents.forEach((eventId, settled) -> events.put(eventId, settler.keepLostEvent(settled)));
-        for (EventSummary event :
-                operatorClient.listAll(ApiRequest.createRequest("GET", "/v1/events"), EventSummary.class)) {
+        for (EventSummary event : summaries.values()) {
             if (series.contains(event.start())
                     && event.hardEnd().isAfter(event.start())
                     && !events.containsKey(event.eventId())) {
@@ -139,6 +146,16 @@ final class StatementCommand extends OperatorCommand {
                 List.copyOf(events.values()),
                 sumCoverage(events.values()),
                 settler.getOmissions());
+    }
+
+    /** A region that never ran the event has an empty window, at the time of its cancel or of the event's late arrival. */
+    private static Instant findWindowStart(ResultVersion version) {
+        return version.listRegionalManifests().stream()
+                .map(RegionalManifest::parameters)
+                .min(Comparator.comparing((VerificationParameters parameters) -> parameters.countWindowIntervals() == 0)
+                        .thenComparing(VerificationParameters::windowStart))
+                .orElseThrow()
+                .windowStart();
     }
 
     private static @Nullable Coverage sumCoverage(Collection<SettledEvent> events) {

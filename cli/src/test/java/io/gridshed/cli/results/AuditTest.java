@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exports an event with three versions, and checks that the audit locates each kind of change. */
@@ -141,6 +142,31 @@ class AuditTest {
         MoreFiles.deleteRecursively(export.resolve(version));
 
         assertFinding(export.resolve(version) + ": the version is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"regions/north/version-4", "regions/west/version-1", "regions/north/version-03", "version-1"})
+    void locatesRowsOutsideTheSignedVersions(String version) throws IOException {
+        Path file = Files.createDirectories(export.resolve(version)).resolve("rows.csv");
+        Files.copy(export.resolve(REGIONAL_VERSION + "rows.csv"), file);
+
+        assertFinding("version-");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rows.csv, device_id", "readings.csv, device_id", "pages.csv, page"})
+    void locatesLinesAboveAHeader(String fileName, String firstColumn) throws IOException {
+        changeLine(fileName, firstColumn, header -> "home,shed_wh\nH1,999999\n" + header);
+
+        assertFinding(fileName + ", line 1");
+    }
+
+    @Test
+    void locatesAnAddedColumn() throws IOException {
+        changeLine("rows.csv", "device_id", header -> header + ",paid_wh");
+
+        assertFinding("rows.csv, line 1");
     }
 
     @Test

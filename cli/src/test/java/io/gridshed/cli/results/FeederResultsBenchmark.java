@@ -72,6 +72,11 @@ final class FeederResultsBenchmark {
         }
 
         @Override
+        public Optional<String> findRequestedMethod(String eventId) {
+            return Optional.empty();
+        }
+
+        @Override
         public Optional<List<String>> findRegions(String eventId) {
             return Optional.of(List.of(REGION));
         }

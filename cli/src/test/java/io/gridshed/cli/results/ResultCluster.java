@@ -17,6 +17,7 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
@@ -46,6 +47,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The result subsystems of a center and its regions, in one process, connected by real RPC and HTTP. */
@@ -179,11 +182,21 @@ final class ResultCluster implements AutoCloseable {
     private void startCenter(List<String> regionNames) {
         NodeContext context = openContext(ClusterConfig.CENTER);
         ResultVersionChains chains = new ResultVersionChains();
+        Set<String> requestIds = ConcurrentHashMap.newKeySet();
+        Map<String, String> requestedMethods = new ConcurrentHashMap<>();
         CenterResults results = CenterResults.startResults(
                 context,
-                new MemoryVersionLog(chains, regionNames),
+                new MemoryVersionLog(chains, regionNames, requestedMethods),
                 chains,
-                (_, action, arguments) -> auditEntries.add(action + " " + arguments));
+                (caller, action, arguments) -> {
+                    if (!requestIds.add(caller.requestId())) {
+                        return;
+                    }
+                    auditEntries.add(action + " " + arguments);
+                    if (arguments instanceof List<?> values && values.getLast() instanceof MethodChangeRequest change) {
+                        requestedMethods.put(values.getFirst().toString(), change.method());
+                    }
+                });
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(results.getRoutes());
         routes.add(Route.defineRoute("GET", "/v1/events", Permission.READ_EVENTS, "List one event, which has no result")
@@ -205,7 +218,9 @@ final class ResultCluster implements AutoCloseable {
     }
 
     /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
-    private record MemoryVersionLog(ResultVersionChains chains, List<String> regionNames) implements VersionLog {
+    private record MemoryVersionLog(
+            ResultVersionChains chains, List<String> regionNames, Map<String, String> requestedMethods)
+            implements VersionLog {
         @Override
         public synchronized ResultEntryOutcome appendEntry(EventVersionEntry entry) {
             ResultEntryOutcome outcome = chains.applyEntry(entry);
@@ -224,6 +239,11 @@ final class ResultCluster implements AutoCloseable {
         @Override
         public int getMinVersion(String eventId) {
             return 1;
+        }
+
+        @Override
+        public Optional<String> findRequestedMethod(String eventId) {
+            return Optional.ofNullable(requestedMethods.get(eventId));
         }
 
         @Override

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.cli.results.SimulatedRegion.Reading;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.MethodChangeRequest;
+import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
@@ -153,6 +158,26 @@ class ResultMethodTest extends OneRegionFixture {
                         .manifest()
                         .totals()
                         .shedWh());
+    }
+
+    @Test
+    void answersAReplayedChangeOfMethodWithoutUndoingALaterOne() {
+        cluster.runEvent(ResultCluster.createReadings());
+        ResultVersion first = changeMethod("average_10", "first-key");
+        ResultVersion second = changeMethod("control_group", "second-key");
+
+        assertThat(changeMethod("average_10", "first-key")).isEqualTo(first);
+        assertThat(cluster.client.requestVersion("E1")).isEqualTo(second);
+    }
+
+    private ResultVersion changeMethod(String method, String idempotencyKey) {
+        try (OperatorClient client = OperatorClient.connectToSite(cluster.directory, ClusterConfig.CENTER)) {
+            return client.sendRequest(
+                    ApiRequest.createRequest("POST", ResultsClient.METHOD_PATH, "E1")
+                            .withJson(new MethodChangeRequest(method, "Tariff", true))
+                            .withIdempotencyKey(idempotencyKey),
+                    ResultVersion.class);
+        }
     }
 
     private void waitForVersionCount(String eventId, int count) {

@@ -256,6 +256,8 @@ class ResultVersionsTest {
     void refusesAMethodWhoseBaselineDaysHaveExpiredAndKeepsTheSettlement() throws IOException {
         startCluster("north");
         cluster.runEvent(ResultCluster.createReadings());
+        // Only ERCOT's method reads this hour of the previous morning.
+        north.addReadings(List.of(new Reading(DEVICE, -32, 1000)));
         ResultVersion settled = cluster.client.requestVersion("E1");
         north.expireReadings(24);
 

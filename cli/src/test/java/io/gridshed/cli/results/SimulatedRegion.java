@@ -128,6 +128,13 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
         applyChange(change -> change.setEnrollDevices(enrollment));
     }
 
+    /** Enrolls a device at the next free index, which it returns. */
+    int enrollDevice(String deviceId) {
+        applyChange(change -> change.setEnrollDevices(EnrollDevices.newBuilder()
+                .addDevices(DeviceRecord.newBuilder().setDeviceId(deviceId).setRatedWatts(3000))));
+        return state.getRegistry().findDeviceIndex(deviceId);
+    }
+
     /** Starts an event now, and commands {@code deviceIndexes} in its first round. */
     void startEvent(String eventId, Duration length, int priority, List<Integer> deviceIndexes) {
         Instant now = Instant.ofEpochMilli(nowMillis);

@@ -193,6 +193,11 @@ public final class CsvReader implements Closeable {
         }
     }
 
+    /** Returns the number of columns in the header, those without a name included. */
+    public int getColumnCount() {
+        return header.columnKeys().size();
+    }
+
     /** Returns the line, counted from 1, on which the current row starts. */
     public long getLineNumber() {
         return lineNumber;

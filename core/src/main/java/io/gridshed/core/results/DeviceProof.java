@@ -69,8 +69,8 @@ public record DeviceProof(
             return Optional.of("control_sums differ from those that the manifest lists for the stratum");
         }
         Verifier.Explanation recomputed = new Verifier(parsedManifest.parameters())
-                .explainRows(List.of(row.participant()), new InMemoryReadings(List.of(readings)), controlSums)
-                .getFirst();
+                .createExplainer(List.of(row.participant()), new InMemoryReadings(List.of(readings)), controlSums)
+                .apply(row.participant());
         if (!recomputed.row().equals(row)) {
             return Optional.of("the row has " + RowCodec.describeDifference(row, recomputed.row()));
         }

@@ -3,6 +3,7 @@ package io.gridshed.core.verification;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,11 +76,13 @@ public final class Verifier {
         return createPageVerifier(page, loader, controlSums).computeRows(page);
     }
 
-    /** Computes the same rows as {@link #computeRows}, each with its readings and baseline. */
-    public List<Explanation> explainRows(List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
-        return page.stream()
-                .map(createPageVerifier(page, loader, controlSums)::explainRow)
-                .toList();
+    /**
+     * Returns a function that computes the same rows as {@link #computeRows}, each with its readings and baseline. A whole
+     * page of those may not fit in memory. Apply it to each participant once, in the order of {@code page}.
+     */
+    public Function<Participant, Explanation> createExplainer(
+            List<Participant> page, ReadingLoader loader, List<ControlSums> controlSums) {
+        return createPageVerifier(page, loader, controlSums)::explainRow;
     }
 
     private PageVerifier createPageVerifier(

@@ -25,6 +25,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
 record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry registry) {
@@ -45,9 +46,7 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
             case PAGE_VIEW_EVIDENCE ->
                 new ResultResponses.Evidence(
                         rows,
-                        explainRows(version, rows, version.readControlSums()).stream()
-                                .map(Explanation::readings)
-                                .toList());
+                        Lists.transform(explainRows(version, rows, version.readControlSums()), Explanation::readings));
             case PAGE_VIEW_CHANGES -> {
                 int baseVersion =
                         request.getBaseVersion() < 0 ? findPrecedingNumber(request) : request.getBaseVersion();
@@ -75,7 +74,7 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
         ResultRow row = rows.get(rowIndex);
         List<ControlSums> controlSums = DeviceProof.selectControlSums(version.readControlSums(), row.participant());
         Explanation explanation =
-                explainRows(version, List.of(row), controlSums).getFirst();
+                explainRows(version, List.of(row), controlSums).get(0);
         List<MerkleTree.PathStep> path =
                 MerkleTree.computePath(rows.stream().map(RowCodec::hashRow).toList(), rowIndex);
         path.addAll(MerkleTree.computePath(version.getPageRoots(), pageIndex));
@@ -89,22 +88,26 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
                 path);
     }
 
-    /** Recomputes published rows at their cut, and fails rather than return evidence that does not match them. */
+    /**
+     * Recomputes published rows at their cut, and fails rather than return evidence that does not match them. The list computes
+     * each element when it is read, so read it once, in order.
+     */
     private List<Explanation> explainRows(PublishedVersion version, List<ResultRow> rows, List<ControlSums> sums) {
         RegionalManifest manifest = version.getManifest();
         List<Participant> devices = rows.stream().map(ResultRow::participant).toList();
         var readings = new StoredReadings(source, manifest.cut().readingsIndex(), manifest.parameters());
-        List<Explanation> explanations = new Verifier(manifest.parameters())
-                .explainRows(devices, new PageLoader(readings, devices, new Semaphore(0)), sums);
-        for (int index = 0; index < rows.size(); index++) {
+        Function<Participant, Explanation> explainer = new Verifier(manifest.parameters())
+                .createExplainer(devices, new PageLoader(readings, devices, new Semaphore(0)), sums);
+        return Lists.transform(rows, row -> {
+            Explanation explanation = explainer.apply(row.participant());
             checkState(
-                    explanations.get(index).row().equals(rows.get(index)),
+                    explanation.row().equals(row),
                     "The stored readings do not reproduce device_id=%s in version=%s of event_id=%s",
-                    rows.get(index).participant().deviceId(),
+                    row.participant().deviceId(),
                     manifest.version(),
                     manifest.eventId());
-        }
-        return explanations;
+            return explanation;
+        });
     }
 
     private PublishedVersion getVersion(String eventId, int version, String expectedHash) {

@@ -1,11 +1,13 @@
 package io.gridshed.server.results;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.proto.SignedDocument;
+import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.proto.CompressedJson;
 import io.gridshed.server.results.proto.KnownVersions;
@@ -17,9 +19,14 @@ import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc.RegionResultsServiceBlockingStub;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.rpc.SiteCaller;
+import io.gridshed.server.task.Signal;
+import io.gridshed.server.task.TimedWaiter;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Calls one region's result service. Every method blocks, and fails with a gRPC status. */
@@ -32,39 +39,43 @@ public final class RegionResultsClient {
     private static final Duration LIST_HEDGE_DELAY = Duration.ofMillis(500);
     private static final Duration SLOW_CALL_HEDGE_DELAY = Duration.ofSeconds(5);
 
-    private final SiteCaller site;
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
 
-    public RegionResultsClient(SiteCaller site) {
+    /** A computation is abandoned once its region has not answered a probe for this long. It outlasts several elections. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+
+    private final SiteCaller site;
+    private final TimedWaiter waiter;
+
+    public RegionResultsClient(SiteCaller site, TimedWaiter waiter) {
+        this.waiter = waiter;
         this.site = site;
     }
 
     public static RegionResultsClient connectToRegion(NodeContext context, String region) {
-        return new RegionResultsClient(context.channels()
-                .getSiteClient(context.config().getRegion(region).name()));
+        return new RegionResultsClient(
+                context.channels()
+                        .getSiteClient(context.config().getRegion(region).name()),
+                context.runtime().getWaiter());
     }
 
     public static PublishedManifest<RegionalManifest> parseManifest(SignedDocument document) {
         return ResultEncoding.parseManifest(SignedManifest.fromProto(document), RegionalManifest.class);
     }
 
-    /** Fails within seconds if the region is cut off, and otherwise waits for the computation. */
+    /** Fails within seconds if the region is cut off or fails meanwhile, and otherwise waits for the computation. */
     public PublishedManifest<RegionalManifest> requestVersion(VersionRequest request) {
-        listVersions(request.getEventId());
-        return parseManifest(callRegion(
-                ResultRequest.PUBLICATION_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.requestVersion(request)));
+        return parseManifest(awaitComputation(request.getEventId(), stub -> stub.requestVersion(request)));
     }
 
     /** Fails and waits as {@link #requestVersion} does. */
     public RegionalView computeView(String eventId, String method) {
-        listVersions(eventId);
         var request = VersionRequest.newBuilder()
                 .setEventId(eventId)
                 .setMethod(method)
                 .build();
         return ResultEncoding.decompressJson(
-                callRegion(ResultRequest.PUBLICATION_TIMEOUT, SLOW_CALL_HEDGE_DELAY, stub -> stub.computeView(request))
-                        .getContent(),
-                RegionalView.class);
+                awaitComputation(eventId, stub -> stub.computeView(request)).getContent(), RegionalView.class);
     }
 
     public List<PublishedManifest<RegionalManifest>> listVersions(String eventId) {
@@ -80,17 +91,43 @@ public final class RegionResultsClient {
         return parseManifests(callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listNewVersions(request)));
     }
 
-    byte[] readPageJson(ReadPageRequest request) {
+    ByteString readPageJson(ReadPageRequest request) {
         return readJson(stub -> stub.readPage(request));
     }
 
-    byte[] readProofJson(ProofRequest request) {
+    ByteString readProofJson(ProofRequest request) {
         return readJson(stub -> stub.getProof(request));
     }
 
-    private byte[] readJson(Function<RegionResultsServiceBlockingStub, CompressedJson> call) {
-        return ResultEncoding.decompressBytes(
-                callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, call).getContent());
+    /** Returns the JSON as the region compressed it. */
+    private ByteString readJson(Function<RegionResultsServiceBlockingStub, CompressedJson> call) {
+        return callRegion(PAGE_TIMEOUT, SLOW_CALL_HEDGE_DELAY, call).getContent();
+    }
+
+    private <R> R awaitComputation(String eventId, Function<RegionResultsServiceBlockingStub, R> call) {
+        listVersions(eventId);
+        var probe = ListVersionsRequest.newBuilder().setEventId(eventId).build();
+        var completion = new Signal(waiter);
+        var isAbandoned = new AtomicBoolean();
+        CompletableFuture<R> response =
+                site.callSiteAsync(ResultRequest.PUBLICATION_TIMEOUT, SLOW_CALL_HEDGE_DELAY, channel -> {
+                    if (isAbandoned.get()) {
+                        throw Status.ABORTED.asRuntimeException();
+                    }
+                    return call.apply(RegionResultsServiceGrpc.newBlockingStub(channel));
+                });
+        var _ = response.whenComplete((_, _) -> completion.notifyWaiter());
+        try {
+            while (!completion.awaitNotification(PROBE_INTERVAL)) {
+                callRegion(PROBE_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listVersions(probe));
+            }
+            return Futures.awaitResult(response);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw Status.CANCELLED.withCause(e).asRuntimeException();
+        } finally {
+            isAbandoned.set(true);
+        }
     }
 
     private <R> R callRegion(

@@ -1,5 +1,6 @@
 package io.gridshed.server.results;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.MediaTypes;
@@ -93,10 +94,10 @@ public final class RegionalResultRoutes {
                         routes::readProof));
     }
 
-    private static Route relayJson(Route.Builder route, Class<?> responseType, Function<Request, byte[]> readJson) {
+    private static Route relayJson(Route.Builder route, Class<?> responseType, Function<Request, ByteString> readJson) {
         return route.respondWith(
                 new Route.Content(MediaTypes.JSON, responseType),
-                (request, output) -> output.write(readJson.apply(request)));
+                (request, output) -> ResultEncoding.decompressTo(readJson.apply(request), output));
     }
 
     private ResultResponses.RegionalVersions listVersions(Request request) {
@@ -110,19 +111,19 @@ public final class RegionalResultRoutes {
         return listVersions(request);
     }
 
-    private byte[] readRows(Request request) {
+    private ByteString readRows(Request request) {
         boolean isTreatedOnly = request.getBooleanQueryParameter("treated_only");
         return readPage(request, isTreatedOnly ? PageView.PAGE_VIEW_TREATED_ROWS : PageView.PAGE_VIEW_ROWS, 0);
     }
 
-    private byte[] readChanges(Request request) {
+    private ByteString readChanges(Request request) {
         int baseVersion = request.findIntegerQueryParameter("base_version", 0, getVersion(request))
                 .map(Long::intValue)
                 .orElse(PRECEDING_VERSION);
         return readPage(request, PageView.PAGE_VIEW_CHANGES, baseVersion);
     }
 
-    private byte[] readPage(Request request, PageView view, int baseVersion) {
+    private ByteString readPage(Request request, PageView view, int baseVersion) {
         return getClient(request)
                 .readPageJson(ReadPageRequest.newBuilder()
                         .setEventId(getEventId(request))
@@ -134,7 +135,7 @@ public final class RegionalResultRoutes {
                         .build());
     }
 
-    private byte[] readProof(Request request) {
+    private ByteString readProof(Request request) {
         String deviceId = request.findQueryParameter("device_id")
                 .orElseThrow(() -> new InvalidInputException("device_id is required"));
         return getClient(request)

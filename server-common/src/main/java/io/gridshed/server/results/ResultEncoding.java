@@ -3,6 +3,7 @@ package io.gridshed.server.results;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.client.format.InvalidInputException;
@@ -10,7 +11,9 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.SignedManifest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.PrivateKey;
 
@@ -18,6 +21,29 @@ import java.security.PrivateKey;
 public final class ResultEncoding {
     /** Most of a compressed page is hashes, so higher levels gain little. */
     private static final int COMPRESSION_LEVEL = 1;
+
+    private static final int FRAME_CONTENT_BYTES = 4 << 20;
+
+    private static final class FrameOutput extends ByteArrayOutputStream {
+        private ByteString compressed = ByteString.EMPTY;
+
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) {
+            super.write(bytes, offset, length);
+            if (size() >= FRAME_CONTENT_BYTES) {
+                close();
+            }
+        }
+
+        /** Ends the present frame. */
+        @Override
+        public void close() {
+            if (size() > 0) {
+                compressed = compressed.concat(compressBytes(toByteArray()));
+                reset();
+            }
+        }
+    }
 
     private ResultEncoding() {}
 
@@ -58,11 +84,20 @@ public final class ResultEncoding {
         return Zstd.decompress(frame.toByteArray());
     }
 
+    /** Returns one frame for each {@link #FRAME_CONTENT_BYTES} of JSON, so that a large value is never in memory as text. */
     public static ByteString compressJson(Object value) {
+        var frames = new FrameOutput();
         try {
-            return compressBytes(Mappers.JSON.writeValueAsBytes(value));
-        } catch (JsonProcessingException e) {
+            Mappers.JSON.writeValue(frames, value);
+            return frames.compressed;
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    static void decompressTo(ByteString frames, OutputStream output) throws IOException {
+        try (var input = new ZstdInputStreamNoFinalizer(frames.newInput())) {
+            input.transferTo(output);
         }
     }
 

@@ -1,0 +1,51 @@
+package io.gridshed.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.results.VersionLog;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.results.MethodChangeRequest;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.node.SystemTimeSource;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ReplicaVersionLogTest {
+    private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
+    private final CenterReplica replica = CenterReplica.createReplica(
+            stateMachine, new InMemoryLog(stateMachine), SystemTimeSource.INSTANCE, List.of("north"));
+
+    @Test
+    void findsTheNewestMethodOfEachEventBehindOtherActions() {
+        recordChange("E1", "average_10");
+        recordChange("E1", "control_group");
+        recordChange("E10", "pjm_4_of_5");
+        for (int count = 0; count < 1500; count++) {
+            recordAction("request_results", List.of("E1"));
+        }
+        var log = new ReplicaVersionLog(replica);
+
+        assertThat(log.findRequestedMethod("E1")).contains("control_group");
+        assertThat(log.findRequestedMethod("E10")).contains("pjm_4_of_5");
+        assertThat(log.findRequestedMethod("E2")).isEmpty();
+    }
+
+    private void recordChange(String eventId, String method) {
+        recordAction(
+                VersionLog.METHOD_CHANGE_ACTION, List.of(eventId, new MethodChangeRequest(method, "Tariff", true)));
+    }
+
+    private void recordAction(String action, Object arguments) {
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setRequest(OperatorRequest.newBuilder()
+                        .setRequestId(UUID.randomUUID().toString())
+                        .setAction(action)
+                        .setDetail(Mappers.JSON.valueToTree(arguments).toString())));
+    }
+}
