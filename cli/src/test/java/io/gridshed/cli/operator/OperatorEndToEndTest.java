@@ -350,7 +350,7 @@ class OperatorEndToEndTest {
     }
 
     @Test
-    void rebuildsALostCellUnderAHigherEpochWithItsExemptions() throws IOException {
+    void rebuildsALostCellUnderAHigherEpochWithItsExemptions() throws IOException, InterruptedException {
         importFile(HEADER + "r1,north,thermostat,1.5,\n");
         cluster.runForJson("device opt-out r1");
         long oldEpoch = cluster.runForJson("device show r1").at("/live/epoch").asLong();
@@ -364,6 +364,17 @@ class OperatorEndToEndTest {
 
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> cluster.runCli("region status").out().contains("needs_rebuild"));
+        Output cancel = InProcessCluster.runCurl(
+                cluster.directory.getSecrets(),
+                cluster.config.getNode("north-1"),
+                "/v1/cancel-all",
+                "--json",
+                "{}",
+                "--oauth2-bearer",
+                Files.readString(cluster.directory.getSecrets().getAdministratorTokenFile())
+                        .strip());
+        assertThat(cancel.exitStatus()).as("%s", cancel).isEqualTo(503);
+        assertThat(cancel.out()).contains("takes no change until");
         cluster.runForJson("region rebuild north --old-nodes-retired");
         cluster.awaitRegions();
 

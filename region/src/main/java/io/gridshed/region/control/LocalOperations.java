@@ -288,12 +288,12 @@ public final class LocalOperations {
     }
 
     /**
-     * Waits for a read barrier. Until its rebuild, a restored cell releases no device and may list devices that another region
-     * now commands, so it can acknowledge no change.
+     * Waits for a read barrier. Until its rebuild has finished, a restored or empty cell lacks events and devices of the
+     * region, and may list devices that another region now commands, so it can acknowledge no change.
      */
     private void checkNotRestored() {
         control.startReadBarrier().join();
-        if (state.getHeader().getIsRestored()) {
+        if (!state.isDispatchEnabled()) {
             throw new LogUnavailableException("region=" + region
                     + " takes no change until 'region rebuild' has finished. Send the request to the center.");
         }
