@@ -79,7 +79,7 @@ public final class RegionService {
      * Gives the region's new cell, empty or restored, a new epoch and the center's copy of its registry. The caller
      * asserts that every node of the previous cell is retired.
      *
-     * @param areExemptionsReconciled the caller's statement, required for a restored cell, that the center has every
+     * @param areExemptionsReconciled the caller's statement, required for a cell that is restored or was lost with the center, that the center has every
      *     exemption that was made since the backup
      * @param listedResults for each event, the region's newest result version at the center
      */
@@ -88,10 +88,13 @@ public final class RegionService {
         RegionLink link = links.getLink(region);
         Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
             RegionStatus status = link.fetchStatus();
-            if (status.getEpoch() == 0 && status.getIsRestored() && !areExemptionsReconciled) {
+            boolean lacksLaterChanges = status.getIsRestored()
+                    || replica.readState(
+                            state -> state.getCells().getCell(region).getWasLostWithCenter());
+            if (status.getEpoch() == 0 && lacksLaterChanges && !areExemptionsReconciled) {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,
-                        "The cell of region=" + region + " comes from a backup. Add each later exemption that"
+                        "The state of region=" + region + " comes from a backup. Add each later exemption that"
                                 + " 'gridshed exemption list' lacks, then pass --exemptions-reconciled"));
             } else if (status.getEpoch() == 0) {
                 CellIdentity.Builder cell = operation

@@ -22,6 +22,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -94,10 +95,38 @@ final class CenterRecovery {
         cells.forEach(this::mergeDepartures);
         mergeRestrictions(allCells);
         cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
+        appliedItems.forEach(this::resendProtections);
         mergeEvents(cells);
+        allCells.stream().filter(cell -> !cell.state().isDispatchEnabled()).forEach(this::closeLostCell);
         cells.forEach(this::mergeClosedEvents);
         center.getOpenAdr().recoverReplacements();
         skipLostResultVersions();
+    }
+
+    /** A cell is also ahead of a backup if a center that was restored from an older one has sent it anything. */
+    private void resendProtections(OutboxItem item) {
+        RegistryChange change = item.getChange();
+        if (change.hasAddRestriction()) {
+            center.getRestrictions()
+                    .resendRestriction(
+                            change.getAddRestriction().getRestrictionId(), item.getRegion(), item.getRequestId());
+        } else if (change.hasRemoveRestrictions() || change.hasRevokeTokens()) {
+            center.getOutbox().addChange(item.getRegion(), item.getRequestId(), change.toBuilder());
+        }
+    }
+
+    /** No site knows which events were cancelled in this region since the backup, so none may start there again. */
+    private void closeLostCell(Cell cell) {
+        CellRecord known = center.getCells().getCell(cell.region());
+        if (known.getCellId().isEmpty()) {
+            return;
+        }
+        center.getCells().putCell(known.toBuilder().setWasLostWithCenter(true).build());
+        for (EventRecord event : center.getEvents().listEvents()) {
+            if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
+                center.getEvents().recordLocalCancel(event.getEventId(), cell.region(), nowMillis);
+            }
+        }
     }
 
     private void skipLostResultVersions() {
@@ -465,7 +494,10 @@ final class CenterRecovery {
         });
         shares.forEach((region, share) -> event.putShares(
                 region, share.toBuilder().setRevision(newest.getRevision()).build()));
-        long targetWatts = shares.values().stream().mapToLong(Share::getWatts).sum();
+        // The shares need not add up to the target, since a closed or undelivered one misses later amends.
+        long targetWatts = newest.getTotalTargetWatts() > 0
+                ? newest.getTotalTargetWatts()
+                : shares.values().stream().mapToLong(Share::getWatts).sum();
         events.putEvent(event.setTargetWatts(targetWatts)
                 .setQuotedCapacityWatts(Math.max(event.getQuotedCapacityWatts(), (double) targetWatts))
                 .build());

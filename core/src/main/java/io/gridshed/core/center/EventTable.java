@@ -129,6 +129,7 @@ public final class EventTable {
                 .setRevision(share.getRevision())
                 .setScope(event.getScope())
                 .setTargetWatts(share.getWatts())
+                .setTotalTargetWatts(event.getTargetWatts())
                 .setStartMillis(event.getStartMillis())
                 .setEndMillis(event.getEndMillis())
                 .setRestoreWindowMillis(event.getRestoreWindowMillis())

@@ -194,6 +194,14 @@ public final class RestrictionTable {
         }
     }
 
+    /** Sends a restriction as it is now, unless it is removed, to a region that may have it already. */
+    void resendRestriction(String restrictionId, String region, String requestId) {
+        findRestriction(restrictionId)
+                .filter(record -> !record.getIsRemoved())
+                .ifPresent(record -> sendRestriction(
+                        record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, requestId));
+    }
+
     /** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */
     void sendAllRestrictions(String region) {
         // The lost cell may have been the only one with the restrictions of a device that is on its way to another.

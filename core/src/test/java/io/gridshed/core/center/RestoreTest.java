@@ -16,9 +16,11 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
@@ -58,6 +60,64 @@ class RestoreTest {
 
         assertThat(fixture.getCell("north").getRegistry().getKeyGeneration(fixture.getCellIndex("north", "d0")))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void deliversThePendingChangesOfABackupAfterTheRestoreOfAnOlderOne() {
+        fixture.importDevices("north", "", "d0", "d1");
+        addExemption("removed", "d1");
+        fixture.deliverAllItems();
+        Backup older = takeBackup();
+        addExemption("medical", "d0");
+        fixture.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("removed"));
+        fixture.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("token"));
+        Backup newer = takeBackup();
+
+        fixture.restoreCenter(older.center());
+        fixture.restoreCenter(newer.center());
+
+        assertThat(fixture.isExempt("north", "d0")).isTrue();
+        assertThat(fixture.isExempt("north", "d1")).isFalse();
+        assertThat(fixture.getCell("north").isTokenRevoked("token")).isTrue();
+    }
+
+    @Test
+    void recoversATargetThatWasAmendedAfterARegionCancelledItsShare() {
+        createEvent("E1");
+        fixture.applyLocalAction(
+                "north",
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
+        fixture.mergeLocalActions("north");
+        Backup backup = takeBackup();
+        amendTarget("E1", 80);
+
+        fixture.restoreCenter(backup.center());
+
+        assertThat(getEvent("E1").getTargetWatts()).isEqualTo(80);
+    }
+
+    @Test
+    void restartsNoEventInARegionThatWasLostWithTheCenter() {
+        createEvent("E1");
+        Backup backup = takeBackup();
+        fixture.applyLocalAction(
+                "north",
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
+        CellIdentity emptyCell = fixture.createCell("north", "empty");
+
+        fixture.state = new CenterState(new ResultVersionChains());
+        backup.center().forEach(fixture.state::restoreRecord);
+        fixture.state.recoverFromCells(
+                Map.of("north", fixture.getCell("north"), "south", fixture.getCell("south")), fixture.nowMillis, "");
+        assertThat(fixture.state.getCells().getCell("north").getWasLostWithCenter())
+                .isTrue();
+        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(emptyCell));
+        fixture.sendEpoch("north");
+        fixture.deliverAllItems();
+        fixture.deliverEvents("north", "south");
+
+        assertThat(fixture.getCell("north").getEvents()).noneMatch(RegionEvent::isRunning);
+        assertThat(fixture.getCell("south").getEvents()).singleElement().matches(RegionEvent::isRunning);
     }
 
     @Test
