@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SpinModelTest {
     static final List<String> MODELS = List.of(
             "commands.pml",
+            "membership.pml",
             "observations.pml",
             "ownership.pml",
             "release_token.pml",

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,5 +53,13 @@ public final class DurableFiles {
         if (Files.exists(directory)) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    /** Replaces the content of {@code file} atomically and durably. */
+    public static void replaceFile(Path file, byte[] content) throws IOException {
+        Path temporary = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), content);
+        syncPath(temporary);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.toAbsolutePath().resolveSibling("."));
     }
 }

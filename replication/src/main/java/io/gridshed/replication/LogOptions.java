@@ -39,6 +39,13 @@ public record LogOptions(
                 .orElseThrow();
     }
 
+    /** Returns the voters in {@link #peers}, without this node. */
+    public List<LogPeer> getOtherVoters() {
+        return peers.stream()
+                .filter(peer -> peer.isVoter() && !peer.nodeId().equals(nodeId))
+                .toList();
+    }
+
     /** PEM files for mutual TLS. The private key is in PKCS #8 format. */
     public record TlsFiles(Path certificate, Path privateKey, Path caCertificate) {}
 

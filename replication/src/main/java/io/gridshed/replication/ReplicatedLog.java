@@ -3,6 +3,7 @@ package io.gridshed.replication;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One node's handle on a replicated log that drives a {@link StateMachine}.
@@ -48,7 +49,15 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Hands leadership to another voter. Completes at once if this node is not the leader. */
     CompletableFuture<Void> transferLeadership();
 
-    /** Replaces the group's members. New members must already be running, started on an empty directory. */
+    /**
+     * Declares something that the leader must be able to do besides replication. A leader whose log has stalled, or whose
+     * duties fail, hands over to a voter that is less impaired. A log that cannot compare its voters ignores the call.
+     *
+     * @param canPerform whether this node could perform the duty now, as leader or not. It must not block.
+     */
+    default void addLeaderDuty(String name, BooleanSupplier canPerform) {}
+
+    /** Replaces the group's members, one voter at a time. New members must already be running, started on an empty directory. */
     CompletableFuture<Void> changeMembers(List<LogPeer> members);
 
     /**

@@ -10,17 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Takes a replica from its start to the point at which it may answer: the restart rule, then a no-op of its own. */
 public final class CatchUp {
+    static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
     private final LogOptions options;
@@ -72,16 +71,13 @@ public final class CatchUp {
                         .compareTo(options.tuning().electionTimeout().multipliedBy(4))
                 > 0;
         knownPeers.addAll(replica.getMembers());
-        Map<String, ReplicaStatus> replies = new ConcurrentHashMap<>();
-        replies.put(options.nodeId(), replica.getStatus());
-        CompletableFuture.allOf(knownPeers.stream()
+        ReplicaStatus localStatus = replica.getStatus();
+        Map<String, ReplicaStatus> replies = peers.collectStatuses(
+                knownPeers.stream()
                         .filter(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId()))
-                        .map(peer -> peers.getStatus(peer)
-                                .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                                .thenAccept(status -> replies.put(status.getNodeId(), status))
-                                .exceptionally(_ -> null))
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
+                        .toList(),
+                STATUS_TIMEOUT);
+        replies.putIfAbsent(options.nodeId(), localStatus);
         // This replica's own membership may be as old as its disk.
         replies.values().stream()
                 .flatMap(status -> Members.getVoterSets(status).stream())

@@ -32,6 +32,17 @@ public final class VoteFilter {
         }
     }
 
+    /** Refuses further votes up to {@code term}, and appends below it, after a vote that Raft itself does not know of. */
+    public synchronized void recordVote(long term) throws IOException {
+        Bounds current = getBounds();
+        bounds = new Bounds(Math.max(current.minimumTerm(), term), current.minimumEntry());
+    }
+
+    /** Returns whether a log that ends at {@code lastEntry} has all that the replica may have acknowledged before. */
+    public boolean hasReachedBound(LogPosition lastEntry) throws IOException {
+        return lastEntry.compareTo(getBounds().minimumEntry()) >= 0;
+    }
+
     /** Returns the lowest term of an append or a snapshot installation that the replica may accept. */
     public long getMinimumLeaderTerm(long fencedTerm) throws IOException {
         return Math.max(getBounds().minimumTerm(), fencedTerm + 1);

@@ -10,12 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.Timestamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +93,8 @@ final class FailoverTrigger {
                 continue;
             }
             var request = RequestVoteRequestProto.newBuilder()
-                    .setServerRequest(createHeader(options.nodeId(), voter.nodeId()))
+                    .setServerRequest(
+                            RatisTypes.createRequestHeader(options.groupName(), options.nodeId(), voter.nodeId()))
                     .setPreVote(true)
                     .setCandidateTerm(status.getTerm())
                     .setCandidateLastEntry(RatisTypes.getLastEntry(status).toProto())
@@ -126,20 +123,10 @@ final class FailoverTrigger {
     private void startElection(LogPeer silentLeader) {
         LOG.info("stage=electing log={} silent_leader={}", options.groupName(), silentLeader.nodeId());
         try {
-            server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                    .setServerRequest(createHeader(silentLeader.nodeId(), options.nodeId()))
-                    .setLeaderLastEntry(
-                            RatisTypes.getLastEntry(replica.getStatus()).toProto())
-                    .build());
+            server.startLeaderElection(RatisTypes.createElectionRequest(
+                    options.groupName(), silentLeader.nodeId(), replica.getStatus(), options.nodeId()));
         } catch (IOException e) {
             LOG.debug("Cannot start an election in log={}", options.groupName(), e);
         }
-    }
-
-    private RaftRpcRequestProto.Builder createHeader(String senderId, String recipientId) {
-        return RaftRpcRequestProto.newBuilder()
-                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(options.groupName())))
-                .setRequestorId(RaftPeerId.valueOf(senderId).toByteString())
-                .setReplyId(RaftPeerId.valueOf(recipientId).toByteString());
     }
 }

@@ -1,10 +1,15 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -23,10 +28,16 @@ import org.jspecify.annotations.Nullable;
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
 
+    /** After this many transfers that the follower answered but never finished, a newer snapshot may replace theirs. */
+    private static final int MAX_PROTECTED_TRANSFER_COUNT = 3;
+
     private final AwaitForSignal wakeUp = new LatchedSignal();
     private final SnapshotStore snapshots;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile long announcedCommitIndex = NO_INDEX;
+    private final AtomicInteger unfinishedTransferCount = new AtomicInteger();
+    private volatile long conflictStep = 1;
+    private volatile long probedNextIndex = NO_INDEX;
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
 
     FollowerAppender(
@@ -69,11 +80,36 @@ final class FollowerAppender extends GrpcLogAppender {
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
-        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+        AppendEntriesRequestProto request;
+        try {
+            request = super.newAppendEntriesRequest(callId, heartbeat);
+        } catch (RaftLogIOException e) {
+            if (isCorruptSegment(e)) {
+                // Ratis would restart this sender without a delay, and read the segment again.
+                fatalErrorHandler.accept(new IOException(
+                        "Cannot read the log segment with index="
+                                + getFollower().getNextIndex(),
+                        e));
+            }
+            throw e;
+        }
         if (request != null) {
+            if (request.getEntriesCount() > 0) {
+                unfinishedTransferCount.set(0);
+            }
             announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
         }
         return request;
+    }
+
+    /** A read also fails without damage if a purge, or a truncation after the end of the term, has removed the entry. */
+    private boolean isCorruptSegment(RaftLogIOException error) {
+        return error.getCause() != null
+                && isRunning()
+                && getFollower().getNextIndex() >= getRaftLog().getStartIndex()
+                && Throwables.getCausalChain(error).stream()
+                        .noneMatch(cause ->
+                                cause instanceof NoSuchFileException || cause instanceof FileNotFoundException);
     }
 
     /**
@@ -88,19 +124,44 @@ final class FollowerAppender extends GrpcLogAppender {
             follower.setSnapshotIndex(NO_INDEX);
             follower.setNextIndex(replyNextIndex);
         }
-        return super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+        long nextIndex = super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
+        if (follower.getMatchIndex() == NO_INDEX && replyNextIndex == probedNextIndex - 1) {
+            // The follower has a conflicting entry. Ratis goes back by one entry per reply, and waits after each.
+            conflictStep = Math.min(2 * conflictStep, Integer.MAX_VALUE);
+            long minimumIndex = getRaftLog().getStartIndex() + 1;
+            nextIndex = Math.min(nextIndex, Math.max(minimumIndex, nextIndex - conflictStep));
+        }
+        probedNextIndex = nextIndex;
+        return nextIndex;
     }
 
     @Override
     public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String requestId, SnapshotInfo snapshot) {
         // This thread also sends the heartbeats, so only the last chunk waits for the verification.
         var verification = CompletableFuture.runAsync(this::verifySnapshot, Thread::startVirtualThread);
+        Timestamp startTime = Timestamp.currentTime();
+        var isAnswered = new AtomicBoolean();
         return Iterables.transform(super.newInstallSnapshotRequests(requestId, snapshot), request -> {
-            snapshots.recordTransferProgress();
-            if (request.getSnapshotChunk().getDone()) {
-                verification.join();
+            // A transfer to a follower that is down starts again and again, and must not hold back new snapshots.
+            if (getFollower().getLastRpcResponseTime().compareTo(startTime) > 0) {
+                if (!isAnswered.getAndSet(true)) {
+                    unfinishedTransferCount.incrementAndGet();
+                }
+                if (unfinishedTransferCount.get() <= MAX_PROTECTED_TRANSFER_COUNT) {
+                    snapshots.recordTransferProgress();
+                }
             }
-            return request;
+            if (!request.getSnapshotChunk().getDone()) {
+                return request;
+            }
+            verification.join();
+            // Ratis sends the leader's current membership, which may be later than the snapshot, or uncommitted.
+            return snapshots
+                    .findMembership(snapshot.getTermIndex())
+                    .map(membership -> request.toBuilder()
+                            .setLastRaftConfigurationLogEntryProto(membership)
+                            .build())
+                    .orElse(request);
         });
     }
 

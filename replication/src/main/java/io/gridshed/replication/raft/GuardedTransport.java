@@ -1,11 +1,16 @@
 package io.gridshed.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ticker;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -27,7 +32,7 @@ final class GuardedTransport implements ServerFactory {
     private final SnapshotStore snapshots;
     private final Consumer<Throwable> fatalErrorHandler;
     private final AppendSerializer serializer = new AppendSerializer();
-    private volatile Timestamp leaderContactTime = Timestamp.currentTime();
+    private final AtomicReference<Timestamp> leaderContactTime = new AtomicReference<>(Timestamp.currentTime());
     private final Map<RaftPeerId, FollowerAppender> appenders = new ConcurrentHashMap<>();
 
     GuardedTransport(
@@ -65,9 +70,9 @@ final class GuardedTransport implements ServerFactory {
         });
     }
 
-    /** Returns when the last append request arrived, heartbeats included. */
+    /** Returns when the last append request, heartbeat or snapshot chunk arrived. */
     Timestamp getLeaderContactTime() {
-        return leaderContactTime;
+        return requireNonNull(leaderContactTime.get());
     }
 
     /** Returns one appender per follower while this replica leads. */
@@ -75,15 +80,14 @@ final class GuardedTransport implements ServerFactory {
         return appenders.values().stream().filter(LogAppender::isRunning).toList();
     }
 
+    Optional<FollowerAppender> findStoppedAppender(String nodeId) {
+        return Optional.ofNullable(appenders.get(RaftPeerId.valueOf(nodeId))).filter(appender -> !appender.isRunning());
+    }
+
     @Override
     public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        var inbound = new InboundGuard(
-                server,
-                voteFilter,
-                serializer,
-                directory,
-                snapshots,
-                () -> leaderContactTime = Timestamp.currentTime());
-        return new OutboundGuard(grpcFactory.newRaftServerRpc(inbound), voteFilter, electionDeadline, directory);
+        var inbound = new InboundGuard(server, voteFilter, serializer, directory, snapshots, leaderContactTime);
+        return new OutboundGuard(
+                grpcFactory.newRaftServerRpc(inbound), voteFilter, electionDeadline, directory, Ticker.systemTicker());
     }
 }

@@ -1,22 +1,25 @@
 package io.gridshed.replication.raft;
 
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
-import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.Timestamp;
 
 /** Checks each vote request, append and snapshot chunk from a peer before the Raft server sees it. */
 final class InboundGuard extends ForwardingRaftServer {
@@ -24,7 +27,7 @@ final class InboundGuard extends ForwardingRaftServer {
     private final AppendSerializer serializer;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
-    private final Runnable leaderContactListener;
+    private final AtomicReference<Timestamp> leaderContactTime;
 
     InboundGuard(
             RaftServer server,
@@ -32,24 +35,53 @@ final class InboundGuard extends ForwardingRaftServer {
             AppendSerializer serializer,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
-            Runnable leaderContactListener) {
+            AtomicReference<Timestamp> leaderContactTime) {
         super(server);
         this.voteFilter = voteFilter;
         this.serializer = serializer;
         this.directory = directory;
         this.snapshots = snapshots;
-        this.leaderContactListener = leaderContactListener;
+        this.leaderContactTime = leaderContactTime;
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkAddressee(request.getServerRequest());
         voteFilter.checkVote(RatisTypes.toVoteRequest(request));
-        RequestVoteReplyProto reply = server.requestVote(request);
+        RequestVoteReplyProto reply = isInitializing(getDivision(request.getServerRequest()))
+                ? voteWhileInitializing(request)
+                : server.requestVote(request);
         if (!request.getPreVote()) {
             directory.syncVote();
         }
         return reply;
+    }
+
+    private static boolean isInitializing(Division division) {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+    }
+
+    private RequestVoteReplyProto voteWhileInitializing(RequestVoteRequestProto request) throws IOException {
+        Division division = getDivision(request.getServerRequest());
+        if (request.getPreVote()
+                && requireNonNull(leaderContactTime.get()).elapsedTimeMs()
+                        < division.properties().minRpcTimeoutMs()) {
+            throw new IOException("The replica is catching up from a running leader");
+        }
+        CompletableFuture<RequestVoteReplyProto> reply = serializer.submitWrite(() -> {
+            synchronized (division) {
+                if (!isInitializing(division)) {
+                    throw new IOException("A leader has initialized the replica during the vote request");
+                }
+                return CompletableFuture.completedFuture(
+                        InitializingVoter.decideVote(request, division, getLastEntry(division), voteFilter));
+            }
+        });
+        return IOUtils.getFromFuture(reply, () -> "requestVote");
+    }
+
+    private LogPosition getLastEntry(Division division) {
+        return RatisTypes.toPosition(RatisTypes.getLastEntry(division, snapshots));
     }
 
     @Override
@@ -65,14 +97,14 @@ final class InboundGuard extends ForwardingRaftServer {
         if (request.getLeaderTerm() < minimumTerm) {
             return CompletableFuture.completedFuture(createHigherTermReply(request, minimumTerm));
         }
-        leaderContactListener.run();
+        leaderContactTime.set(Timestamp.currentTime());
         AppendEntriesRequestProto corrected = limitCommitIndex(correctInitializingFlag(request));
         return request.getEntriesCount() == 0
                 ? server.appendEntriesAsync(corrected)
                 : serializer.submitWrite(() -> {
                     // A fence may have been queued ahead of this request.
                     checkLeaderTerm(request.getLeaderTerm());
-                    return server.appendEntriesAsync(corrected);
+                    return getFollowerLog(request.getServerRequest()).appendEntries(corrected);
                 });
     }
 
@@ -88,13 +120,8 @@ final class InboundGuard extends ForwardingRaftServer {
      * term, and this replica would never catch up.
      */
     private static AppendEntriesReplyProto createHigherTermReply(AppendEntriesRequestProto request, long term) {
-        RaftRpcRequestProto header = request.getServerRequest();
         return AppendEntriesReplyProto.newBuilder()
-                .setServerReply(RaftRpcReplyProto.newBuilder()
-                        .setRequestorId(header.getRequestorId())
-                        .setReplyId(header.getReplyId())
-                        .setRaftGroupId(header.getRaftGroupId())
-                        .setCallId(header.getCallId()))
+                .setServerReply(RatisTypes.createReplyHeader(request.getServerRequest()))
                 .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                 .setTerm(term)
                 .setMatchIndex(-1)
@@ -120,16 +147,16 @@ final class InboundGuard extends ForwardingRaftServer {
     }
 
     /**
-     * A replica that started empty neither votes nor stands for election until it gets an append without the
+     * A replica that started empty does not stand for election until it gets an append without the
      * initializing flag, so the flag must follow the replica's own membership. A leader that has restarted its appender
      * sets it even for a full member. And it omits it for an emptied voter, which Ratis shuts down if it stands before it
-     * has received the membership.
+     * has received the membership, and which would elect itself if an outdated membership names no other voter.
      */
     private AppendEntriesRequestProto correctInitializingFlag(AppendEntriesRequestProto request) throws IOException {
-        RaftConfiguration configuration =
-                getDivision(request.getServerRequest()).getRaftConf();
+        Division division = getDivision(request.getServerRequest());
         boolean isInitializing =
-                configuration.getPeer(server.getId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) == null;
+                division.getRaftConf().getPeer(server.getId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) == null
+                        || (isInitializing(division) && !voteFilter.hasReachedBound(getLastEntry(division)));
         return isInitializing == request.getInitializing()
                 ? request
                 : request.toBuilder().setInitializing(isInitializing).build();
@@ -141,27 +168,15 @@ final class InboundGuard extends ForwardingRaftServer {
         // Installation discards queued log writes without completing them, so it must not overlap an append.
         CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submitWrite(() -> {
             checkLeaderTerm(request.getLeaderTerm());
-            checkApplyThreadIsIdle(getDivision(request.getServerRequest()));
-            InstallSnapshotReplyProto result = server.installSnapshot(request);
-            snapshots.adoptReceivedSnapshot();
-            return CompletableFuture.completedFuture(result);
+            leaderContactTime.set(Timestamp.currentTime());
+            return CompletableFuture.completedFuture(
+                    getFollowerLog(request.getServerRequest()).installSnapshot(request));
         });
         return IOUtils.getFromFuture(reply, () -> "installSnapshot");
     }
 
-    /**
-     * Each chunk makes Ratis rewrite {@code raft-meta.conf}, as does applying the first entry of a term. Both use one
-     * temporary file without a lock, and the second rename fails. The leader repeats a refused transfer.
-     */
-    private static void checkApplyThreadIsIdle(Division division) throws IOException {
-        if (division.getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
-            throw new IOException("The previous snapshot is still being restored");
-        }
-        long appliedIndex = division.getStateMachine().getLastAppliedTermIndex().getIndex();
-        long commitIndex = division.getRaftLog().getLastCommittedIndex();
-        if (appliedIndex < commitIndex) {
-            throw new IOException("appliedIndex=" + appliedIndex + " is still below commitIndex=" + commitIndex);
-        }
+    private FollowerLog getFollowerLog(RaftRpcRequestProto request) throws IOException {
+        return new FollowerLog(server, getDivision(request), snapshots);
     }
 
     private Division getDivision(RaftRpcRequestProto request) throws IOException {

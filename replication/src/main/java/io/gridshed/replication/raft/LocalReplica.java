@@ -1,25 +1,34 @@
 package io.gridshed.replication.raft;
 
-import com.google.common.collect.Comparators;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Ticker;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.consensus.Envelope;
 import io.gridshed.replication.consensus.Members;
+import io.gridshed.replication.consensus.MembershipSteps;
 import io.gridshed.replication.consensus.ReplicaView;
+import io.gridshed.replication.consensus.StallDetector;
 import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.ClientId;
@@ -41,9 +50,14 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Queries and commands to this process's Ratis server. Thread-safe. A command may block while the disk is behind. */
 final class LocalReplica implements ReplicaView {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReplica.class);
+    private static final Duration TERM_WRITE_TIMEOUT = Duration.ofSeconds(10);
+
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftGroupId groupId;
@@ -51,6 +65,8 @@ final class LocalReplica implements ReplicaView {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final BooleanSupplier readiness;
+    private final ReplicaHealth health = new ReplicaHealth();
+    private final StallDetector termWriteDetector = new StallDetector(TERM_WRITE_TIMEOUT, Ticker.systemTicker());
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong nextCallId = new AtomicLong();
     private volatile @Nullable Membership membership;
@@ -100,6 +116,37 @@ final class LocalReplica implements ReplicaView {
         return !getInfo().isAlive() || !division.getRaftLog().isOpened();
     }
 
+    ReplicaHealth getHealth() {
+        return health;
+    }
+
+    void updateHealth() {
+        health.updateHealth(division);
+    }
+
+    /** Throws if a write of the term has failed, after which Ratis carries on. One thread calls this regularly. */
+    void checkTermIsStored() {
+        long term = getInfo().getCurrentTerm();
+        long storedTerm = getStoredTerm();
+        // No lock covers every write of the term. One that is merely slow has a temporary file.
+        boolean isBeingWritten = storedTerm < term
+                && Files.isRegularFile(directory.getSegmentDirectory().resolve("raft-meta.tmp"));
+        checkState(
+                !termWriteDetector.detectStall(storedTerm, isBeingWritten ? storedTerm : term),
+                "Cannot write term=%s to directory=%s",
+                term,
+                directory.getSegmentDirectory());
+    }
+
+    /** The result exceeds the term that Ratis reports after a vote of {@link InitializingVoter}. */
+    private long getStoredTerm() {
+        try {
+            return division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     void close() {
         division.close();
     }
@@ -119,19 +166,19 @@ final class LocalReplica implements ReplicaView {
         boolean isReady = readiness.getAsBoolean();
         // Likewise the fence: the entry must include every append that preceded it.
         long fencedTerm = directory.getFencedTerm();
-        TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
-        TermIndex lastEntry =
-                logEnd == null ? snapshots.getLastEntry() : Comparators.max(logEnd, snapshots.getLastEntry());
+        TermIndex lastEntry = RatisTypes.getLastEntry(division, snapshots);
         RaftPeerId leaderId = getInfo().getLeaderId();
         return ReplicaStatus.newBuilder()
                 .setNodeId(options.nodeId())
-                .setTerm(getInfo().getCurrentTerm())
+                .setTerm(Math.max(getInfo().getCurrentTerm(), getStoredTerm()))
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setIsInitialized(directory.isInitialized())
                 .setIsReady(isReady)
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
+                .setIsStalled(health.isStalled())
+                .addAllFailedDuties(health.getFailedDuties())
                 .addAllVoterSets(getMembership().voterLists())
                 .build();
     }
@@ -186,16 +233,69 @@ final class LocalReplica implements ReplicaView {
         return submitCommand(() -> server.submitClientRequestAsync(request)).handle((_, error) -> isRefusal(error));
     }
 
-    /** Replaces the members, if this replica leads. */
-    CompletableFuture<Void> changeMembers(List<LogPeer> members) {
-        var request = new SetConfigurationRequest(
-                clientId,
-                server.getId(),
-                groupId,
-                nextCallId.incrementAndGet(),
-                selectPeers(members, true),
-                selectPeers(members, false));
-        return submitCommand(() -> server.setConfigurationAsync(request));
+    /** Replaces the members, if this replica leads. A failure can leave some of the steps done. */
+    CompletableFuture<Void> changeMembers(List<LogPeer> members, List<FollowerAppender> appenders) {
+        Map<String, Duration> silences = appenders.stream()
+                .collect(Collectors.toMap(
+                        appender -> appender.getFollowerId().toString(), FollowerAppender::getSilence));
+        // Voters that are down go first, so that each step has a majority. The leader goes last, since it then stops.
+        return changeMembers(
+                members,
+                Comparator.comparing(
+                        (LogPeer voter) -> silences.getOrDefault(voter.nodeId(), Duration.ofMillis(-1)),
+                        Comparator.reverseOrder()));
+    }
+
+    private CompletableFuture<Void> changeMembers(List<LogPeer> target, Comparator<LogPeer> removalOrder) {
+        List<LogPeer> current = getMembers();
+        List<LogPeer> next = MembershipSteps.planNextStep(current, target, removalOrder);
+        // The comparison keeps a concurrent change from turning this step into one of several voters.
+        var arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(selectPeers(current, true))
+                .setListenersInCurrentConf(selectPeers(current, false))
+                .setServersInNewConf(selectPeers(next, true))
+                .setListenersInNewConf(selectPeers(next, false))
+                .build();
+        var request =
+                new SetConfigurationRequest(clientId, server.getId(), groupId, nextCallId.incrementAndGet(), arguments);
+        CompletableFuture<Void> step = submitCommand(() -> server.setConfigurationAsync(request));
+        // Ratis completes a step in the middle of its own processing of the commit.
+        return next.equals(target)
+                ? step
+                : step.thenComposeAsync(
+                        _ -> changeMembers(target, removalOrder),
+                        Thread.ofPlatform()
+                                .name(options.groupName() + "-membership")
+                                .daemon()::start);
+    }
+
+    /** Becomes a follower without a successor. */
+    CompletableFuture<Void> stepDown() {
+        return transferLeadershipTo(null);
+    }
+
+    /** Makes a voter the leader. Blocks for seconds. The caller repeats the call if this replica still leads. */
+    void handOver(String successorId) {
+        try {
+            transferLeadershipTo(RaftPeerId.valueOf(successorId)).join();
+        } catch (CompletionException refusal) {
+            // Ratis refuses a transfer before the first commit of the term, and during a membership change.
+            try {
+                if (getInfo().isLeader()) {
+                    server.getServerRpc()
+                            .startLeaderElection(RatisTypes.createElectionRequest(
+                                    options.groupName(), options.nodeId(), getStatus(), successorId));
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn(
+                        "Cannot hand log {} over to node {}: {}; {}",
+                        options.groupName(),
+                        successorId,
+                        refusal.getMessage(),
+                        e.toString());
+            }
+        }
     }
 
     /** Hands leadership to the responsive voter with the longest log. */
@@ -209,12 +309,16 @@ final class LocalReplica implements ReplicaView {
             return CompletableFuture.failedFuture(
                     new LogUnavailableException("No other voter of log " + options.groupName() + " is reachable"));
         }
+        return transferLeadershipTo(successor.get().getFollowerId());
+    }
+
+    private CompletableFuture<Void> transferLeadershipTo(@Nullable RaftPeerId successorId) {
         var request = new TransferLeadershipRequest(
                 clientId,
                 server.getId(),
                 groupId,
                 nextCallId.incrementAndGet(),
-                successor.get().getFollowerId(),
+                successorId,
                 options.tuning().electionTimeout().multipliedBy(6).toMillis());
         return submitCommand(() -> server.transferLeadershipAsync(request));
     }

@@ -1,10 +1,14 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.VoteFilter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -20,7 +24,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
 /** Checks this replica's own vote requests, each of which includes its vote for itself, and the replies to them. */
@@ -29,9 +32,16 @@ final class OutboundGuard implements RaftServerRpc {
     private final VoteFilter voteFilter;
     private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
+    private final Ticker ticker;
+    private final Map<RaftPeerId, VoteChannel> channels = new ConcurrentHashMap<>();
 
     OutboundGuard(
-            RaftServerRpc rpc, VoteFilter voteFilter, ElectionDeadline electionDeadline, ReplicaDirectory directory) {
+            RaftServerRpc rpc,
+            VoteFilter voteFilter,
+            ElectionDeadline electionDeadline,
+            ReplicaDirectory directory,
+            Ticker ticker) {
+        this.ticker = ticker;
         this.rpc = rpc;
         this.voteFilter = voteFilter;
         this.electionDeadline = electionDeadline;
@@ -50,17 +60,19 @@ final class OutboundGuard implements RaftServerRpc {
             directory.syncVote();
             electionDeadline.recordRequest(request.getCandidateTerm());
         }
+        var peerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+        VoteChannel channel = channels.computeIfAbsent(peerId, _ -> new VoteChannel(ticker));
+        var sinceRequest = Stopwatch.createStarted(ticker);
         try {
             RequestVoteReplyProto reply = rpc.requestVote(request);
+            channel.recordReply();
             if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
                 electionDeadline.checkReply(request.getCandidateTerm());
             }
             return reply;
         } catch (StatusRuntimeException e) {
-            // A channel to a peer that was down backs off for up to 120 s. A new channel connects at once.
-            if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
-                rpc.handleException(
-                        RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+            if (channel.recordFailure(e.getStatus().getCode(), sinceRequest.elapsed())) {
+                rpc.handleException(peerId, e, true);
             }
             throw e;
         }

@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -66,7 +67,9 @@ final class PeerProtocol {
     }
 
     ServerServiceDefinition createService(
-            Supplier<LocalReplica> replica, LongFunction<CompletableFuture<?>> fenceTerm) {
+            Supplier<LocalReplica> replica,
+            LongFunction<CompletableFuture<?>> fenceTerm,
+            Supplier<List<FollowerAppender>> appenders) {
         return ServerServiceDefinition.builder(serviceName)
                 .addMethod(
                         fenceTermMethod,
@@ -83,7 +86,8 @@ final class PeerProtocol {
                 .addMethod(
                         changeMembersMethod,
                         createHandler(request -> replica.get()
-                                .changeMembers(Members.toLogPeers(parseMessage(MemberList.parser(), request)))
+                                .changeMembers(
+                                        Members.toLogPeers(parseMessage(MemberList.parser(), request)), appenders.get())
                                 .thenApply(_ -> EMPTY)))
                 .build();
     }

@@ -24,6 +24,7 @@ import io.gridshed.replication.consensus.ProposalTracker;
 import io.gridshed.replication.consensus.QuorumBarrier;
 import io.gridshed.replication.consensus.RestartRule;
 import io.gridshed.replication.consensus.SnapshotSchedule;
+import io.gridshed.replication.consensus.SoleVoterCheck;
 import io.gridshed.replication.consensus.VoteFilter;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.io.IOException;
@@ -31,15 +32,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -58,6 +62,7 @@ public final class RaftLog implements ReplicatedLog {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LEADER_SILENCE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(30);
     private static final long NOT_LEADING = -1;
 
@@ -91,8 +96,17 @@ public final class RaftLog implements ReplicatedLog {
     /** Replaces stalled connections, which blocks for seconds. */
     private final ScheduledThreadPoolExecutor reconnectThread;
 
+    /** Runs {@link LeaderSupervisor}, which waits for peers. */
+    private final ScheduledThreadPoolExecutor supervisorThread;
+
     private volatile boolean isStarted;
     private long ledTerm = NOT_LEADING;
+
+    private enum StartMode {
+        CHECK_SOLE_VOTER,
+        AS_STORED,
+        AS_NON_MEMBER
+    }
 
     /**
      * Prepares the empty {@code options.directory()} for a founding member of a new group. Without this call on a
@@ -124,7 +138,7 @@ public final class RaftLog implements ReplicatedLog {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
             var snapshots = new SnapshotStore(directory.getGroupDirectory());
             snapshots.init(storage);
-            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), snapshot);
+            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), null, snapshot);
         }
         DurableFiles.syncTree(directory.getRoot());
         directory.markInitialized();
@@ -152,7 +166,7 @@ public final class RaftLog implements ReplicatedLog {
     public static ReplicatedLog startLog(LogOptions options, StateMachine stateMachine) {
         RaftLog log = createLog(options, stateMachine, CompletableFuture.completedFuture(null));
         try {
-            log.startReplica();
+            log.startReplica(StartMode.CHECK_SOLE_VOTER);
         } catch (RuntimeException e) {
             log.close();
             throw e;
@@ -196,6 +210,7 @@ public final class RaftLog implements ReplicatedLog {
         timerThread = createExecutor(options.groupName() + "-timer");
         senderThread = createExecutor(options.groupName() + "-sender");
         reconnectThread = createExecutor(options.groupName() + "-reconnect");
+        supervisorThread = createExecutor(options.groupName() + "-supervisor");
         monitorThread = Thread.ofPlatform()
                 .name(options.groupName() + "-monitor")
                 .daemon()
@@ -207,7 +222,8 @@ public final class RaftLog implements ReplicatedLog {
 
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
-        var peerService = new PeerProtocol(options.groupName()).createService(this::getReplica, this::fenceTerm);
+        var peerService = new PeerProtocol(options.groupName())
+                .createService(this::getReplica, this::fenceTerm, this::getAppenders);
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.addService(peerService));
         transport = new GuardedTransport(
                 new GrpcFactory(parameters),
@@ -236,15 +252,34 @@ public final class RaftLog implements ReplicatedLog {
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
 
-    private void startReplica() {
+    /** Returns the replica's last entry instead of starting it, if {@link SoleVoterCheck} must come first. */
+    private Optional<TermIndex> startReplica(StartMode mode) {
         synchronized (startLock) {
             try {
-                if (!isStarted && !isStopped.get()) {
+                if (isStarted || isStopped.get()) {
+                    return Optional.empty();
+                }
+                Optional<TermIndex> soleVoterEntry = prepareFiles(mode);
+                if (soleVoterEntry.isEmpty()) {
                     startServer();
                 }
+                return soleVoterEntry;
             } catch (IOException | RuntimeException e) {
                 throw createStartFailure(options, e);
             }
+        }
+    }
+
+    private Optional<TermIndex> prepareFiles(StartMode mode) throws IOException {
+        boolean hasOtherVoters = !options.getOtherVoters().isEmpty();
+        try (var storedLog = new StoredLog(directory, snapshots)) {
+            storedLog.repairFiles(hasOtherVoters);
+            if (mode == StartMode.AS_NON_MEMBER) {
+                storedLog.overrideMembership(options.getOtherVoters());
+            }
+            return mode == StartMode.CHECK_SOLE_VOTER && hasOtherVoters && !directory.isDataLossAccepted()
+                    ? storedLog.findLastEntryOfSoleVoter(options.nodeId())
+                    : Optional.empty();
         }
     }
 
@@ -261,6 +296,11 @@ public final class RaftLog implements ReplicatedLog {
         }
         isStarted = true;
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
+        var supervisor = new LeaderSupervisor(options, replica, peers, transport);
+        schedulePeriodicTask(supervisorThread, TICK_INTERVAL, () -> {
+            replica.checkTermIsStored();
+            supervisor.superviseLeader();
+        });
         schedulePeriodicTask(
                 reconnectThread,
                 Duration.ofSeconds(1),
@@ -294,10 +334,25 @@ public final class RaftLog implements ReplicatedLog {
                 options.nodeId(),
                 isReady(),
                 leadership.isLeader(),
-                replica.findLeader().map(LogPeer::nodeId).orElse(null),
+                replica.findLeader()
+                        .filter(_ -> hasLeaderContact())
+                        .map(LogPeer::nodeId)
+                        .orElse(null),
                 replica.getInfo().getCurrentTerm(),
                 adapter.getAppliedPosition().getPosition().index(),
-                replica.getMembers());
+                replica.getMembers(),
+                replica.getHealth().isStalled());
+    }
+
+    /** A non-voter never stands for election, so Ratis never makes it forget a leader. */
+    private boolean hasLeaderContact() {
+        return replica.getInfo().isLeader()
+                || transport.getLeaderContactTime().elapsedTimeMs() < LEADER_SILENCE_TIMEOUT.toMillis();
+    }
+
+    @Override
+    public void addLeaderDuty(String name, BooleanSupplier canPerform) {
+        replica.getHealth().addDuty(name, canPerform);
     }
 
     @Override
@@ -342,6 +397,10 @@ public final class RaftLog implements ReplicatedLog {
         }
         try {
             return snapshots.exportTo(exportDirectory);
+        } catch (CorruptedFileException e) {
+            // Later snapshots may link to the same file, so only another replica can serve the export.
+            failLog(e);
+            throw new LogUnavailableException("Log " + options.groupName() + " has a corrupt snapshot");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -361,7 +420,7 @@ public final class RaftLog implements ReplicatedLog {
         } catch (IOException e) {
             LOG.warn("Cannot close log {}", options.groupName(), e);
         }
-        List.of(timerThread, senderThread, reconnectThread).forEach(ThreadPoolExecutor::shutdown);
+        List.of(timerThread, senderThread, reconnectThread, supervisorThread).forEach(ThreadPoolExecutor::shutdown);
         if (monitorThread.isAlive() && !monitorThread.equals(Thread.currentThread())) {
             Uninterruptibles.joinUninterruptibly(monitorThread);
         }
@@ -382,10 +441,19 @@ public final class RaftLog implements ReplicatedLog {
         return transport.fenceTerm(term);
     }
 
+    private List<FollowerAppender> getAppenders() {
+        return transport.getAppenders();
+    }
+
     private void runMonitor(CompletableFuture<?> precondition) {
         try {
             precondition.handle((_, _) -> true).get();
-            startReplica();
+            Optional<TermIndex> soleVoterEntry = startReplica(StartMode.CHECK_SOLE_VOTER);
+            if (soleVoterEntry.isPresent()) {
+                boolean isOutdated =
+                        SoleVoterCheck.isDiskOutdated(options, peers, RatisTypes.toPosition(soleVoterEntry.get()));
+                startReplica(isOutdated ? StartMode.AS_NON_MEMBER : StartMode.AS_STORED);
+            }
             new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
@@ -447,6 +515,7 @@ public final class RaftLog implements ReplicatedLog {
             return;
         }
         updateLeadership();
+        replica.updateHealth();
         proposals.failExpired();
         peers.closeSilentConnections();
         SnapshotSchedule schedule = adapter.getSnapshotSchedule();

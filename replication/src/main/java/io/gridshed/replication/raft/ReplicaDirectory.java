@@ -4,9 +4,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -82,6 +82,10 @@ final class ReplicaDirectory {
         writeMarker(ACCEPT_DATA_LOSS_FILE, markerContent);
     }
 
+    boolean isDataLossAccepted() {
+        return Files.exists(root.resolve(ACCEPT_DATA_LOSS_FILE));
+    }
+
     /** Returns whether an operator waived the restart rule, and removes the waiver so that it covers one start. */
     boolean consumeDataLossAcceptance() throws IOException {
         return Files.deleteIfExists(root.resolve(ACCEPT_DATA_LOSS_FILE));
@@ -128,10 +132,7 @@ final class ReplicaDirectory {
     }
 
     private void writeMarker(String name, String content) throws IOException {
-        Path temporary = Files.writeString(root.resolve(name + ".tmp"), content + "\n");
-        DurableFiles.syncPath(temporary);
-        Files.move(temporary, root.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(root);
+        DurableFiles.replaceFile(root.resolve(name), (content + "\n").getBytes(StandardCharsets.UTF_8));
         DurableFiles.syncPath(root.resolve(".."));
     }
 }

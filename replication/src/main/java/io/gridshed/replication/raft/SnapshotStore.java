@@ -2,6 +2,7 @@ package io.gridshed.replication.raft;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.proto.SnapshotManifest;
@@ -17,7 +18,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -52,7 +56,11 @@ final class SnapshotStore implements StateMachineStorage {
 
     private volatile Timestamp nextVerificationTime = Timestamp.currentTime();
 
-    private record Published(Path directory, SnapshotManifest manifest, SnapshotInfo info) {}
+    private record Published(
+            Path directory,
+            SnapshotManifest manifest,
+            SnapshotInfo info,
+            @Nullable LogEntryProto membership) {}
 
     SnapshotStore(Path groupDirectory) {
         publishedDirectory = groupDirectory.resolve("sm");
@@ -84,14 +92,25 @@ final class SnapshotStore implements StateMachineStorage {
         return snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.info().getTermIndex();
     }
 
+    /** Returns the membership entry in force at {@code lastEntry}, if the newest snapshot ends there and records one. */
+    Optional<LogEntryProto> findMembership(TermIndex lastEntry) {
+        return Optional.ofNullable(latest)
+                .filter(snapshot -> snapshot.info().getTermIndex().equals(lastEntry))
+                .map(Published::membership);
+    }
+
     /** Writes and publishes {@code snapshot}, then deletes older ones. */
-    void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot) throws IOException {
+    void writeSnapshot(TermIndex lastEntry, @Nullable LogEntryProto membership, StateMachine.Snapshot snapshot)
+            throws IOException {
         Path dataDirectory = Files.createDirectories(stagingDirectory.resolve(DATA_DIRECTORY));
         snapshot.writeTo(dataDirectory);
         var manifest = SnapshotManifest.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setTerm(lastEntry.getTerm())
                 .setIndex(lastEntry.getIndex());
+        if (membership != null) {
+            manifest.setMembershipEntry(ByteString.copyFrom(membership.toByteArray()));
+        }
         Published previous = latest;
         Map<Path, SnapshotManifest.File> previousFiles = new HashMap<>();
         if (previous != null) {
@@ -154,6 +173,11 @@ final class SnapshotStore implements StateMachineStorage {
         DurableFiles.syncTree(receivingDirectory);
     }
 
+    /** Ratis gives each transfer a directory of its own, and never deletes that of an interrupted one. */
+    void deletePartialTransfers() throws IOException {
+        DurableFiles.deleteTree(receivingDirectory);
+    }
+
     /** Publishes the snapshot that Ratis has received from the leader, if there is one. */
     synchronized void adoptReceivedSnapshot() throws IOException {
         if (!Files.exists(receivedDirectory)) {
@@ -176,7 +200,6 @@ final class SnapshotStore implements StateMachineStorage {
 
     /** Throws if the newest snapshot is corrupt, so that the sender stops instead of every replica that receives it. */
     void prepareTransfer() throws IOException {
-        recordTransferProgress();
         Published snapshot = Objects.requireNonNull(latest);
         if (nextVerificationTime.elapsedTimeMs() < 0) {
             return;
@@ -258,14 +281,19 @@ final class SnapshotStore implements StateMachineStorage {
         manifest.getFilesList().forEach(file -> files.add(new FileInfo(resolveFile(directory, file), null)));
         files.add(new FileInfo(manifestFile, null));
         return new Published(
-                directory, manifest, new FileListSnapshotInfo(files, manifest.getTerm(), manifest.getIndex()));
+                directory,
+                manifest,
+                new FileListSnapshotInfo(files, manifest.getTerm(), manifest.getIndex()),
+                manifest.getMembershipEntry().isEmpty()
+                        ? null
+                        : LogEntryProto.parseFrom(manifest.getMembershipEntry().toByteArray()));
     }
 
     private static void verifyFiles(SnapshotManifest manifest, Path dataDirectory) throws IOException {
         for (SnapshotManifest.File expected : manifest.getFilesList()) {
             Path path = dataDirectory.resolve(expected.getPath());
             if (!describeFile(path, expected.getPath()).equals(expected)) {
-                throw new IOException("Snapshot file " + path + " does not match its checksum");
+                throw new CorruptedFileException(path.toFile(), "This snapshot file does not match its checksum");
             }
         }
     }

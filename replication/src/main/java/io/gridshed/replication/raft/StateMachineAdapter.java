@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -24,6 +25,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link StateMachine} from Ratis: unwraps entries, completes proposals and takes snapshots. */
 final class StateMachineAdapter extends BaseStateMachine {
@@ -41,6 +43,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
     private volatile long startedSnapshotIndex;
     private volatile boolean hasApplyFailed;
+    private volatile @Nullable LogEntryProto appliedMembership;
 
     /** Callbacks on threads of Ratis, which may hold its locks. They must not block. */
     interface Listener {
@@ -84,14 +87,28 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
-        // Ratis has locked the directory, and has not read the log yet.
-        TornTail.discardTornTail(
-                directory.getSegmentDirectory(),
-                options.peers().stream()
-                        .anyMatch(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId())));
         snapshots.init(storage);
         directory.syncLayout();
-        recordAppliedEntry(snapshots.restoreInto(stateMachine));
+        recordAppliedEntry(restoreSnapshot());
+    }
+
+    private TermIndex restoreSnapshot() throws IOException {
+        TermIndex lastEntry = snapshots.restoreInto(stateMachine);
+        appliedMembership = snapshots.findMembership(lastEntry).orElse(null);
+        return lastEntry;
+    }
+
+    /** Ratis also calls this after an installation, with a membership that need not be the snapshot's. */
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
+        if (lifeCycleState == LifeCycle.State.RUNNING
+                && index > getLastAppliedTermIndex().getIndex()) {
+            appliedMembership = LogEntryProto.newBuilder()
+                    .setTerm(term)
+                    .setIndex(index)
+                    .setConfigurationEntry(configuration)
+                    .build();
+        }
     }
 
     /**
@@ -158,14 +175,16 @@ final class StateMachineAdapter extends BaseStateMachine {
         startedSnapshotIndex = lastEntry.getIndex();
         long purgeIndex = schedule.startSnapshot(snapshots.getLastEntry().getIndex(), lastEntry.getIndex());
         StateMachine.Snapshot snapshot = stateMachine.captureSnapshot();
+        LogEntryProto membership = appliedMembership;
         snapshotWrite = CompletableFuture.runAsync(
-                () -> writeSnapshot(lastEntry, snapshot, purgeIndex),
+                () -> writeSnapshot(lastEntry, membership, snapshot, purgeIndex),
                 Thread.ofPlatform().name(options.groupName() + "-snapshot").daemon()::start);
     }
 
-    private void writeSnapshot(TermIndex lastEntry, StateMachine.Snapshot snapshot, long purgeIndex) {
+    private void writeSnapshot(
+            TermIndex lastEntry, @Nullable LogEntryProto membership, StateMachine.Snapshot snapshot, long purgeIndex) {
         try {
-            snapshots.writeSnapshot(lastEntry, snapshot);
+            snapshots.writeSnapshot(lastEntry, membership, snapshot);
             var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(purgeIndex);
         } catch (IOException | RuntimeException | Error e) {
             listener.onFatalError(e);
@@ -189,7 +208,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         try {
             snapshotWrite.join();
             snapshots.adoptReceivedSnapshot();
-            TermIndex lastEntry = snapshots.restoreInto(stateMachine);
+            TermIndex lastEntry = restoreSnapshot();
             proposals.failInFlight();
             schedule.resetInterval();
             recordAppliedEntry(lastEntry);

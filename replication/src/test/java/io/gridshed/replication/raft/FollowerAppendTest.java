@@ -9,8 +9,11 @@ import io.gridshed.replication.consensus.Envelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.apache.ratis.grpc.GrpcUtil;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -19,6 +22,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.ClientId;
@@ -191,13 +195,75 @@ class FollowerAppendTest {
         }
     }
 
+    /** Ratis runs the hook after it has checked the term and released its lock, on the thread that changes the log. */
+    @Test
+    void decidesNoVoteDuringAnAppend() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
+                var leader = TestLeader.startFollower(group)) {
+            var appendStarted = new CompletableFuture<Void>();
+            var appendResumed = new CompletableFuture<Void>();
+            leader.appendEntries(null, TestLeader.createValues(0, 1));
+            CodeInjectionForTesting.put("RaftServerImpl.appendEntries.logComplete", (_, _, _) -> {
+                appendStarted.complete(null);
+                appendResumed.join();
+                return true;
+            });
+            try {
+                var _ = leader.sendEntries(
+                        TestLeader.TERM, TermIndex.valueOf(TestLeader.TERM, 0), TestLeader.createValues(1, 2));
+                getResult(appendStarted);
+
+                CompletableFuture<RequestVoteReplyProto> vote =
+                        leader.requestVote(TermIndex.valueOf(TestLeader.TERM, 0));
+
+                assertThat(vote).failsWithin(Duration.ofSeconds(1)).withThrowableOfType(TimeoutException.class);
+                appendResumed.complete(null);
+                assertThat(getResult(vote).getServerReply().getSuccess()).isFalse();
+            } finally {
+                appendResumed.complete(null);
+                CodeInjectionForTesting.remove("RaftServerImpl.appendEntries.logComplete");
+            }
+        }
+    }
+
+    /** No log writer runs until a leader is elected, and that leader's never does. */
+    @Test
+    void leaderWithStalledDiskHandsOver() throws IOException {
+        Map<String, CompletableFuture<Void>> resumptions = Map.of(
+                "n0", new CompletableFuture<>(), "n1", new CompletableFuture<>(), "n2", new CompletableFuture<>());
+        CodeInjectionForTesting.put("SegmentedRaftLogWorker.runWorker", (nodeId, _, _) -> {
+            resumptions.get(nodeId.toString()).join();
+            return true;
+        });
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            try {
+                IntStream.range(0, 3).forEach(node -> RaftLog.createGroup(group.getOptions(node)));
+                group.startNodes(0, 1, 2);
+                String leaderId =
+                        awaitCondition().until(() -> group.getLog(0).getStatus().leaderId(), Objects::nonNull);
+                int leader = Integer.parseInt(leaderId.substring(1));
+                resumptions.keySet().stream()
+                        .filter(nodeId -> !nodeId.equals(leaderId))
+                        .forEach(nodeId -> resumptions.get(nodeId).complete(null));
+
+                group.appendValue((leader + 1) % 3, "cancel");
+
+                assertThat(group.readValues((leader + 2) % 3)).containsExactly("cancel");
+                awaitCondition().until(() -> group.getLog(leader).getStatus().isStalled());
+            } finally {
+                resumptions.values().forEach(resumption -> resumption.complete(null));
+                CodeInjectionForTesting.remove("SegmentedRaftLogWorker.runWorker");
+            }
+        }
+    }
+
     private static void assertRefusedWithHigherTerm(AppendEntriesReplyProto reply) {
         assertThat(reply.getResult()).isEqualTo(AppendEntriesReplyProto.AppendResult.NOT_LEADER);
         assertThat(reply.getTerm()).isEqualTo(TERM + 1);
         assertThat(reply.getMatchIndex()).isNegative();
     }
 
-    private static ManagedChannel openChannel(LogOptions options) {
+    static ManagedChannel openChannel(LogOptions options) {
         return NettyChannelBuilder.forAddress(
                         TestGroup.HOST, options.getLocalPeer().port())
                 .proxyDetector(_ -> null)
@@ -228,14 +294,14 @@ class FollowerAppendTest {
         return reply;
     }
 
-    private static RaftRpcRequestProto.Builder createHeader() {
+    static RaftRpcRequestProto.Builder createHeader() {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8("n1"))
                 .setReplyId(ByteString.copyFromUtf8("n0"))
                 .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RatisTypes.toGroupId(TestGroup.GROUP_NAME)));
     }
 
-    private static <T> StreamObserver<T> createObserver(CompletableFuture<T> reply) {
+    static <T> StreamObserver<T> createObserver(CompletableFuture<T> reply) {
         return new StreamObserver<>() {
             @Override
             public void onNext(T value) {

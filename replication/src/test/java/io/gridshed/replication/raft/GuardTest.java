@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
@@ -27,7 +28,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.Timestamp;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +48,8 @@ class GuardTest {
     private OutboundGuard outbound;
     private int forwardedCount;
     private AppendEntriesRequestProto forwardedAppend;
+    private LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
+    private TermIndex lastEntry = TermIndex.valueOf(2, MINIMUM_INDEX);
     private long nowNanos;
     private Duration replyDelay = Duration.ZERO;
 
@@ -66,9 +71,13 @@ class GuardTest {
                 new AppendSerializer(),
                 directory,
                 new SnapshotStore(directory.getGroupDirectory()),
-                () -> {});
+                new AtomicReference<>(Timestamp.currentTime()));
         outbound = new OutboundGuard(
-                createFake(RaftServerRpc.class), filter, new ElectionDeadline(ELECTION_TIMEOUT, ticker), directory);
+                createFake(RaftServerRpc.class),
+                filter,
+                new ElectionDeadline(ELECTION_TIMEOUT, ticker),
+                directory,
+                ticker);
     }
 
     @ParameterizedTest(name = "isInbound={0}")
@@ -148,6 +157,21 @@ class GuardTest {
         assertThat(forwardedAppend.getInitializing()).isFalse();
     }
 
+    /** Until then its membership may be one in which it was the only voter, and it would elect itself. */
+    @ParameterizedTest(name = "lastIndex={0}")
+    @ValueSource(longs = {MINIMUM_INDEX - 1, MINIMUM_INDEX})
+    void keepsTheInitializingFlagUntilTheLogReachesTheRestartBound(long lastIndex) throws IOException {
+        lifeCycleState = LifeCycle.State.STARTING;
+        lastEntry = TermIndex.valueOf(2, lastIndex);
+
+        inbound.appendEntries(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(createHeader("n0"))
+                .setLeaderTerm(MINIMUM_TERM)
+                .build());
+
+        assertThat(forwardedAppend.getInitializing()).isEqualTo(lastIndex < MINIMUM_INDEX);
+    }
+
     private <T> T createFake(Class<T> type) {
         return Reflection.newProxy(type, (_, method, arguments) -> {
             if (method.getReturnType() == RaftPeerId.class) {
@@ -155,6 +179,12 @@ class GuardTest {
             }
             if (method.getReturnType() == RaftPeer.class) {
                 return RaftPeer.newBuilder().setId("n0").build();
+            }
+            if (method.getReturnType() == LifeCycle.State.class) {
+                return lifeCycleState;
+            }
+            if (method.getReturnType() == TermIndex.class) {
+                return lastEntry;
             }
             if (method.getReturnType().isInterface()) {
                 return createFake(method.getReturnType());

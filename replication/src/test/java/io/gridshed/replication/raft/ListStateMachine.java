@@ -41,8 +41,13 @@ final class ListStateMachine implements StateMachine {
         List<String> copy = getValues();
         return directory -> {
             snapshotPermission.join();
-            Files.write(Files.createDirectory(directory.resolve("nested")).resolve("values"), copy);
+            createSnapshot(copy).writeTo(directory);
         };
+    }
+
+    static Snapshot createSnapshot(List<String> values) {
+        return directory ->
+                Files.write(Files.createDirectory(directory.resolve("nested")).resolve("values"), values);
     }
 
     @Override

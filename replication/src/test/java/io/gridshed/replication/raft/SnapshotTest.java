@@ -4,7 +4,9 @@ import static io.gridshed.replication.raft.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.LogUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -143,6 +145,80 @@ class SnapshotTest {
             awaitCondition().until(() -> group.getFatalError(leader) != null || group.getFatalError(follower) != null);
             assertThat(group.getFatalError(follower)).isNull();
             assertThat(group.getFatalError(leader)).hasMessageContaining("does not match its checksum");
+        }
+    }
+
+    @Test
+    void stopsInsteadOfExportingItsCorruptSnapshot() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            group.appendValue(0, "cancel E1");
+            TestGroup.getResult(group.getLog(0).exportSnapshot(directory.resolve("first")));
+            replaceText(directory.resolve("first/nested/values"), "cancel E1", "cancel E2");
+
+            assertThatThrownBy(() -> TestGroup.getResult(group.getLog(0).exportSnapshot(directory.resolve("second"))))
+                    .hasCauseInstanceOf(LogUnavailableException.class);
+
+            awaitCondition().until(() -> group.getFatalError(0) != null);
+            assertThat(group.getFatalError(0)).hasMessageContaining("does not match its checksum");
+        }
+    }
+
+    @Test
+    void leaderTakesSnapshotsWhileFollowerIsDown() throws IOException {
+        try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
+            int leader = group.awaitLeader();
+            group.stopNodes((leader + 1) % 3);
+            awaitCondition().ignoreException(UncheckedIOException.class).until(() -> {
+                group.appendValue(leader, "value" + PADDING);
+                return findFile(group, leader, "log_0-").isEmpty()
+                        && findFile(group, leader, "log_inprogress_0").isEmpty();
+            });
+
+            // The follower now needs the snapshot, and the leader tries to send it several times a second.
+            for (int exportIndex = 0; exportIndex < 5; exportIndex++) {
+                long index = group.appendValue(leader, "later").index();
+                assertThat(group.getLog(leader).exportSnapshot(directory.resolve("export" + exportIndex)))
+                        .succeedsWithin(TestGroup.TIMEOUT)
+                        .matches(lastIndex -> lastIndex >= index);
+            }
+        }
+    }
+
+    @Test
+    void leaderStopsWhenFollowerNeedsItsCorruptSegment() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            int leader = group.awaitLeader();
+            int follower = (leader + 1) % 3;
+            group.appendValue(leader, "cancel E1");
+            // More than the cache holds.
+            for (int index = 0; index < 32; index++) {
+                group.appendValue(leader, "value" + PADDING);
+            }
+            for (Path file : MoreFiles.listFiles(group.openDirectory(leader).getSegmentDirectory())) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains("cancel E1")) {
+                    replaceText(file, "cancel E1", "cancel E2");
+                }
+            }
+            group.stopNodes(follower);
+            group.eraseDisk(follower);
+
+            group.startNodes(follower);
+
+            awaitCondition().until(() -> group.getFatalError(leader) != null);
+            assertThat(group.getFatalError(leader)).hasMessageContaining("Cannot read the log segment");
+        }
+    }
+
+    @Test
+    void restoresCorruptMembershipFileFromSnapshot() throws IOException {
+        try (var group = new TestGroup(directory, 3, 4).createAndStart()) {
+            appendUntilCompacted(group, 3);
+            group.stopNodes(0, 1, 2);
+            replaceText(findFile(group, 0, "raft-meta.conf").orElseThrow(), "n2", "n6");
+
+            group.startNodes(0);
+
+            assertThat(group.getLog(0).getStatus().members()).isEqualTo(group.getPeers(0, 1, 2));
         }
     }
 

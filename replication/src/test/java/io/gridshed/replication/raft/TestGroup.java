@@ -3,6 +3,7 @@ package io.gridshed.replication.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.LogOptions;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.awaitility.core.ConditionFactory;
 
 /** Replicas in this process, on real sockets with mutual TLS and real directories. A node is its index. */
@@ -38,6 +42,7 @@ final class TestGroup implements AutoCloseable {
     private final Path root;
     private final LogOptions.TlsFiles tlsFiles;
     private final LogOptions.Tuning tuning;
+    private String bindHost = HOST;
     private final List<LogPeer> peers = new ArrayList<>();
     private final List<DatagramSocket> portReservations = new ArrayList<>();
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
@@ -93,6 +98,40 @@ final class TestGroup implements AutoCloseable {
         return peers.size() - 1;
     }
 
+    /** Makes later starts listen on {@code host}, so that a proxy can take the addresses that the peers dial. */
+    void setBindHost(String host) {
+        bindHost = host;
+    }
+
+    List<LogPeer> getPeers(int... nodes) {
+        return IntStream.of(nodes).mapToObj(this::getPeer).toList();
+    }
+
+    /** Repeats the change until the log confirms it. */
+    void changeMembers(int viaNode, int... nodes) {
+        awaitCondition()
+                .ignoreExceptions()
+                .until(() -> getResult(getLog(viaNode).changeMembers(getPeers(nodes))) == null);
+    }
+
+    ReplicaDirectory openDirectory(int node) throws IOException {
+        return new ReplicaDirectory(
+                getDirectory(node), GROUP_NAME, getPeer(node).nodeId());
+    }
+
+    /** Returns the entries in the node's segment files, in order. */
+    List<LogEntryProto> readStoredEntries(int node) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (Path file : MoreFiles.listFiles(openDirectory(node).getSegmentDirectory())) {
+            LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+            if (segment != null) {
+                entries.addAll(StoredLog.readEntries(segment));
+            }
+        }
+        entries.sort(Comparator.comparingLong(LogEntryProto::getIndex));
+        return entries;
+    }
+
     LogPeer getPeer(int node) {
         return peers.get(node);
     }
@@ -102,7 +141,7 @@ final class TestGroup implements AutoCloseable {
                 GROUP_NAME,
                 getPeer(node).nodeId(),
                 peers,
-                HOST,
+                bindHost,
                 getDirectory(node),
                 tlsFiles,
                 tuning,

@@ -1,0 +1,61 @@
+package io.gridshed.replication.consensus;
+
+import com.google.common.base.Ticker;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides when a leader that cannot do its job hands over, and to which voter.
+ *
+ * <p>The successor must be strictly less impaired, so leadership stays where it is if all voters have the same fault.
+ * It must have been so for {@link #HANDOVER_DELAY}, since voters notice the start and end of a common fault at
+ * different times. Not thread-safe.
+ */
+public final class HandoverRule {
+    static final Duration HANDOVER_DELAY = Duration.ofSeconds(3);
+
+    /** A stalled log prevents every duty, and a replica that has not caught up performs none. */
+    private static final Comparator<ReplicaStatus> BY_IMPAIRMENT = Comparator.comparing(ReplicaStatus::getIsStalled)
+            .thenComparing(status -> !status.getIsReady())
+            .thenComparingInt(ReplicaStatus::getFailedDutiesCount);
+
+    private final Ticker ticker;
+
+    /** By node id, since when each voter has been less impaired than the leader. */
+    private final Map<String, Long> startNanosByCandidate = new HashMap<>();
+
+    public HandoverRule(Ticker ticker) {
+        this.ticker = ticker;
+    }
+
+    public static boolean isImpaired(ReplicaStatus status) {
+        return status.getIsStalled() || !status.getIsReady() || status.getFailedDutiesCount() > 0;
+    }
+
+    /** Evaluates one round of replies from the other voters. Returns the node id of the successor, if one is due. */
+    public Optional<String> selectSuccessor(ReplicaStatus leader, Collection<ReplicaStatus> voters) {
+        List<String> candidateIds = voters.stream()
+                .filter(voter -> BY_IMPAIRMENT.compare(voter, leader) < 0)
+                .sorted(BY_IMPAIRMENT.thenComparing(LogPosition::getLastEntry, Comparator.reverseOrder()))
+                .map(ReplicaStatus::getNodeId)
+                .toList();
+        long nowNanos = ticker.read();
+        startNanosByCandidate.keySet().retainAll(candidateIds);
+        candidateIds.forEach(nodeId -> startNanosByCandidate.putIfAbsent(nodeId, nowNanos));
+        return candidateIds.stream()
+                .filter(nodeId ->
+                        nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= HANDOVER_DELAY.toNanos())
+                .findFirst();
+    }
+
+    /** Forgets earlier rounds. Call it while this node is no impaired leader, and after each handover. */
+    public void clearCandidates() {
+        startNanosByCandidate.clear();
+    }
+}

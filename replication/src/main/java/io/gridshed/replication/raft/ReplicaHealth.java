@@ -1,0 +1,49 @@
+package io.gridshed.replication.raft;
+
+import com.google.common.base.Ticker;
+import io.gridshed.replication.consensus.StallDetector;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.server.RaftServer;
+
+/** What keeps this replica from working as a leader. One thread calls {@link #updateHealth}; any thread reads. */
+final class ReplicaHealth {
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Above the time that the largest entry takes. */
+    private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
+
+    private final StallDetector flushDetector = new StallDetector(FLUSH_TIMEOUT, Ticker.systemTicker());
+    private final StallDetector applyDetector = new StallDetector(APPLY_TIMEOUT, Ticker.systemTicker());
+    private final Map<String, BooleanSupplier> checksByDuty = new ConcurrentSkipListMap<>();
+    private volatile boolean isStalled;
+    private volatile List<String> failedDuties = List.of();
+
+    void addDuty(String name, BooleanSupplier check) {
+        checksByDuty.put(name, check);
+    }
+
+    void updateHealth(RaftServer.Division division) {
+        var log = division.getRaftLog();
+        boolean isFlushStalled = flushDetector.detectStall(log.getFlushIndex(), log.getNextIndex() - 1);
+        boolean isApplyStalled = applyDetector.detectStall(
+                division.getStateMachine().getLastAppliedTermIndex().getIndex(), log.getLastCommittedIndex());
+        isStalled = isFlushStalled || isApplyStalled;
+        failedDuties = checksByDuty.entrySet().stream()
+                .filter(entry -> !entry.getValue().getAsBoolean())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether writing or applying entries makes no progress. */
+    boolean isStalled() {
+        return isStalled;
+    }
+
+    List<String> getFailedDuties() {
+        return failedDuties;
+    }
+}

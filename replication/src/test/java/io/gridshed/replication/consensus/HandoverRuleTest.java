@@ -1,0 +1,84 @@
+package io.gridshed.replication.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import io.gridshed.replication.proto.ReplicaStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class HandoverRuleTest {
+    private long nowNanos;
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    };
+    private final HandoverRule rule = new HandoverRule(ticker);
+
+    @Test
+    void selectsTheLeastImpairedVoter() {
+        assertThat(selectAfterDelay(createStatus("a", "north", "south"), createStatus("b", "north"), createStatus("c")))
+                .contains("c");
+    }
+
+    @Test
+    void keepsTheLeaderIfNoVoterIsLessImpaired() {
+        assertThat(selectAfterDelay(createStatus("a", "north"), createStatus("b", "north"), createStatus("c", "south")))
+                .isEmpty();
+    }
+
+    @Test
+    void ranksStalledLogBelowFailedDutiesAndCatchUp() {
+        ReplicaStatus stalled = createStatus("a").toBuilder().setIsStalled(true).build();
+        ReplicaStatus starting =
+                createStatus("b", "north").toBuilder().setIsReady(false).build();
+
+        assertThat(selectAfterDelay(stalled, starting)).contains("b");
+        assertThat(selectAfterDelay(createStatus("c", "north", "south"), stalled, starting))
+                .isEmpty();
+    }
+
+    @Test
+    void ignoresVoterThatIsLessImpairedOnlyAtTimes() {
+        for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
+            ReplicaStatus voter = roundIndex % 3 == 0 ? createStatus("b", "north") : createStatus("b");
+            assertThat(rule.selectSuccessor(createStatus("a", "north"), List.of(voter)))
+                    .isEmpty();
+            nowNanos += HandoverRule.HANDOVER_DELAY.dividedBy(2).toNanos();
+        }
+    }
+
+    @Test
+    void detectsStallOnlyAfterTheTimeoutWithoutProgress() {
+        var detector = new StallDetector(Duration.ofSeconds(3), ticker);
+        assertThat(detector.detectStall(5, 5)).isFalse();
+        nowNanos += Duration.ofHours(1).toNanos();
+        assertThat(detector.detectStall(5, 9)).isFalse();
+        nowNanos += Duration.ofSeconds(3).toNanos();
+        assertThat(detector.detectStall(6, 9)).isFalse();
+        nowNanos += Duration.ofSeconds(3).toNanos();
+        assertThat(detector.detectStall(6, 9)).isTrue();
+        assertThat(detector.detectStall(9, 9)).isTrue();
+        nowNanos += Duration.ofSeconds(5).toNanos();
+        assertThat(detector.detectStall(9, 9)).isFalse();
+    }
+
+    private Optional<String> selectAfterDelay(ReplicaStatus leader, ReplicaStatus... voters) {
+        rule.clearCandidates();
+        assertThat(rule.selectSuccessor(leader, List.of(voters))).isEmpty();
+        nowNanos += HandoverRule.HANDOVER_DELAY.toNanos();
+        return rule.selectSuccessor(leader, List.of(voters));
+    }
+
+    private static ReplicaStatus createStatus(String nodeId, String... failedDuties) {
+        return ReplicaStatus.newBuilder()
+                .setNodeId(nodeId)
+                .setIsReady(true)
+                .addAllFailedDuties(List.of(failedDuties))
+                .build();
+    }
+}

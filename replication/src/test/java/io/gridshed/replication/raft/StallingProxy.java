@@ -1,0 +1,77 @@
+package io.gridshed.replication.raft;
+
+import io.gridshed.replication.LogPeer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Forwards each peer's address to the same port of {@link #TARGET_HOST}. A stalled connection stays open and silent. */
+final class StallingProxy implements AutoCloseable {
+    static final String TARGET_HOST = "127.0.0.2";
+
+    private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger stallCount = new AtomicInteger();
+
+    StallingProxy(List<LogPeer> peers) throws IOException {
+        for (LogPeer peer : peers) {
+            var listener = new ServerSocket(peer.port(), 50, InetAddress.getByName(peer.host()));
+            sockets.add(listener);
+            Thread.startVirtualThread(() -> acceptConnections(listener));
+        }
+    }
+
+    /** Stalls the connections that are open now. */
+    void stallConnections() {
+        stallCount.incrementAndGet();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (var socket : sockets) {
+            socket.close();
+        }
+    }
+
+    private void acceptConnections(ServerSocket listener) {
+        try {
+            while (true) {
+                Socket client = listener.accept();
+                sockets.add(client);
+                Thread.startVirtualThread(() -> forwardConnection(client, stallCount.get()));
+            }
+        } catch (IOException _) {
+            // The proxy is closed.
+        }
+    }
+
+    private void forwardConnection(Socket client, int initialStallCount) {
+        try (client;
+                var target = new Socket(TARGET_HOST, client.getLocalPort())) {
+            client.setTcpNoDelay(true);
+            target.setTcpNoDelay(true);
+            Thread.startVirtualThread(() -> copyBytes(target, client, initialStallCount));
+            copyBytes(client, target, initialStallCount);
+        } catch (IOException _) {
+            // The target is down.
+        }
+    }
+
+    private void copyBytes(Socket source, Socket destination, int initialStallCount) {
+        var buffer = new byte[8192];
+        try (destination) {
+            for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+                if (stallCount.get() == initialStallCount) {
+                    destination.getOutputStream().write(buffer, 0, length);
+                }
+            }
+        } catch (IOException _) {
+            // One side has closed the connection.
+        }
+    }
+}
