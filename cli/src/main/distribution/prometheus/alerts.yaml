@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up with its {{ $labels.log }} log, or knows no leader."
+          summary: "{{ $labels.instance }} has not caught up with its {{ $labels.log }} log, knows no leader, or has stalled."
           runbook: a-node-is-not-ready
       - alert: GridshedLogWithoutLeader
         expr: max by (site, log) (gridshed_log_leader) == 0

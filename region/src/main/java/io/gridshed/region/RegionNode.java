@@ -52,6 +52,7 @@ public final class RegionNode {
         var observations = new RegionObservations(state, digests.getObservations(), queries);
         RegionControl control = RegionControl.startControl(context, state, observations);
         closer.register(control::close);
+        control.getLog().addLeaderDuty("observations", queries::hasSynchronizedMajority);
         DigestStreams digestStreams = DigestStreams.startStreams(context, digests, control.getLog()::readBarrier);
         closer.register(digestStreams::close);
         List<BindableService> services =

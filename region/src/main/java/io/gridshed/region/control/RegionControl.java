@@ -67,6 +67,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
         var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
+        log.addLeaderDuty("clock", regionControl::isClockValid);
         regionControl.startTasks();
         return regionControl;
     }

@@ -105,6 +105,11 @@ public final class CellQueryExecutor implements QueryExecutor {
         }
     }
 
+    /** Without such a majority, answers miss the devices that only the other nodes observe. */
+    public boolean hasSynchronizedMajority() {
+        return Integer.bitCount(exchange.findSynchronizedNodes(0)) >= majorityCount;
+    }
+
     ObservationAnswer answerLocally(ObservationQuery query, int nodeMask) {
         return reader.answerQuery(query, ranks.getLocalPartition(nodeMask));
     }

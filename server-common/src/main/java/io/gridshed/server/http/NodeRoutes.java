@@ -73,7 +73,8 @@ public final class NodeRoutes {
 
     private static Health checkReadiness(NodeInfo node) {
         if (!node.isReady()) {
-            throw ProblemType.UNAVAILABLE.createException("The node has not caught up, or knows no leader");
+            throw ProblemType.UNAVAILABLE.createException(
+                    "The node has not caught up, knows no leader, or its log has stalled");
         }
         return new Health("ready");
     }
@@ -91,7 +92,7 @@ public final class NodeRoutes {
                             status.term(),
                             status.appliedIndex()));
         });
-        boolean isReady = replicas.values().stream().allMatch(log -> log.isReady() && log.leaderId() != null);
+        boolean isReady = logs.values().stream().allMatch(log -> log.getStatus().canServe());
         return new NodeInfo(context.node().id(), context.node().site(), isReady, replicas);
     }
 }

@@ -21,7 +21,7 @@ public final class NodeMetrics {
     public static void registerMetrics(NodeContext context, Map<String, ReplicatedLog> logs) {
         MeterRegistry metrics = context.metrics();
         Map<String, ToDoubleFunction<LogStatus>> gauges = Map.of(
-                "gridshed.log.ready", status -> status.isReady() && status.leaderId() != null ? 1 : 0,
+                "gridshed.log.ready", status -> status.canServe() ? 1 : 0,
                 "gridshed.log.leader", status -> status.isLeader() ? 1 : 0,
                 "gridshed.log.term", status -> (double) status.term(),
                 "gridshed.log.applied.index", status -> (double) status.appliedIndex());

@@ -1,0 +1,27 @@
+# A slow disk on the leader alone stopped its site
+
+## How it showed
+
+An independent test of replication delayed each fsync of the leader by 120 s. Every cancel got 503 for 60 s, devices stayed curtailed, and every node
+reported ready.
+
+## Cause
+
+Ratis commits only up to the leader's own flush index, and keeps sending heartbeats. Nothing watched the leader's progress.
+
+## Fix
+
+One rule, `HandoverRule`, covers this and a leader without a [route](bug-center-leader-without-route.md), a [clock](bug-leader-without-clock.md) or
+observations. Each voter reports its impairments in its status. The leader hands over to a voter that has been strictly less impaired for 3 s. The
+order is strict, so a fault that all voters share moves nothing; the delay covers that they notice it at different times.
+
+A log is stalled after 3 s without a flush, or 10 s without an applied entry, and its node is then not ready. Ratis refuses a transfer before the
+first commit of a term and during a membership change, so the leader then asks the successor directly to stand for election.
+
+## Cost
+
+By its two delays, a handover starts about 6 s after the disk stalls. A disk that completes a write every 3 s keeps its leader.
+
+## Tests
+
+`FollowerAppendTest.leaderWithStalledDiskHandsOver`, `HandoverRuleTest`.
