@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionClockTest {
     private static final Duration HOUR = Duration.ofHours(1);
@@ -51,6 +52,18 @@ class RegionClockTest {
 
         assertThat(nodes.getFirst().clock.isValid(0)).isTrue();
         assertThat(nodes.getFirst().clock.getTimeMillis()).isCloseTo(START_MILLIS, within(10L));
+    }
+
+    /** To the process, a suspension is a step of the wall clock while the monotonic clock stands still. */
+    @Test
+    @ExpectedToFail("A resumed machine serves its earlier time until its next clock sample")
+    void isInvalidAfterItsMachineWasSuspended() {
+        exchangeSamples(nodes, 2);
+        nodes.subList(1, 3).forEach(node -> node.time.advanceTime(HOUR));
+
+        nodes.getFirst().time.stepWallClock(HOUR);
+
+        assertThat(nodes.getFirst().clock.isValid(0)).isFalse();
     }
 
     @Test

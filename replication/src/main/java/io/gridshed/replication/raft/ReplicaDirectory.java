@@ -22,6 +22,7 @@ final class ReplicaDirectory {
     private final Path groupDirectory;
     private final Path segmentDirectory;
     private final String markerContent;
+    private final AppliedIndexFile appliedIndexFile;
     private volatile boolean isInitialized;
     private volatile long fencedTerm;
     private volatile Set<Path> syncedSegmentFiles = Set.of();
@@ -31,6 +32,7 @@ final class ReplicaDirectory {
         RaftGroupId groupId = RatisTypes.toGroupId(groupName);
         groupDirectory = root.resolve(groupId.getUuid().toString());
         segmentDirectory = groupDirectory.resolve("current");
+        appliedIndexFile = new AppliedIndexFile(root.resolve("applied-index"));
         markerContent = "format_version=1 group=" + groupName + " node=" + nodeId;
         Path marker = root.resolve(INITIALIZED_FILE);
         isInitialized = Files.exists(marker);
@@ -52,6 +54,10 @@ final class ReplicaDirectory {
 
     Path getSegmentDirectory() {
         return segmentDirectory;
+    }
+
+    AppliedIndexFile getAppliedIndexFile() {
+        return appliedIndexFile;
     }
 
     /** Returns whether group creation prepared this directory, or the replica has caught up in it at least once. */

@@ -38,6 +38,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     private final ProposalTracker proposals;
     private final Listener listener;
     private final SnapshotSchedule schedule;
+    private final boolean isSoleVoter;
     private final AppliedPosition appliedPosition = new AppliedPosition();
     private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private volatile CompletableFuture<Void> snapshotWrite = CompletableFuture.completedFuture(null);
@@ -67,6 +68,7 @@ final class StateMachineAdapter extends BaseStateMachine {
         this.snapshots = snapshots;
         this.proposals = proposals;
         this.listener = listener;
+        isSoleVoter = options.getOtherVoters().isEmpty();
         schedule = new SnapshotSchedule(options.tuning(), Ticker.systemTicker());
     }
 
@@ -136,6 +138,9 @@ final class StateMachineAdapter extends BaseStateMachine {
                 result = stateMachine.applyEntry(entry.getIndex(), payload);
                 schedule.recordEntry(payload.length);
             }
+            if (isSoleVoter) {
+                directory.getAppliedIndexFile().recordIndex(entry.getIndex());
+            }
             recordAppliedEntry(TermIndex.valueOf(entry));
             if (isValid) {
                 proposals.completeProposal(envelope, new AppliedEntry(entry.getIndex(), result));
@@ -143,7 +148,7 @@ final class StateMachineAdapter extends BaseStateMachine {
             schedule.recordApplyDuration(System.nanoTime() - startNanos);
             startSnapshotIfDue();
             return CompletableFuture.completedFuture(Message.EMPTY);
-        } catch (RuntimeException | Error e) {
+        } catch (IOException | RuntimeException | Error e) {
             hasApplyFailed = true;
             listener.onFatalError(e);
             return CompletableFuture.failedFuture(e);
@@ -263,7 +268,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         snapshotWrite.join();
+        directory.getAppliedIndexFile().close();
     }
 }

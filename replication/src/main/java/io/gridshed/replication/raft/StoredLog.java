@@ -43,8 +43,13 @@ final class StoredLog implements AutoCloseable {
 
     /** @param hasOtherVoters see {@link TornTail#discardTornTail} */
     void repairFiles(boolean hasOtherVoters) throws IOException {
-        TornTail.discardTornTail(directory.getSegmentDirectory(), hasOtherVoters);
         snapshots.init(storage);
+        if (hasOtherVoters || directory.isDataLossAccepted()) {
+            directory.getAppliedIndexFile().deleteFile();
+        } else {
+            checkAcknowledgedEntriesExist();
+        }
+        TornTail.discardTornTail(directory.getSegmentDirectory(), hasOtherVoters);
         discardSegmentsThatContradictSnapshot();
         restoreMembershipFile();
     }
@@ -95,6 +100,21 @@ final class StoredLog implements AutoCloseable {
     @Override
     public void close() throws IOException {
         storage.close();
+    }
+
+    private void checkAcknowledgedEntriesExist() throws IOException {
+        long appliedIndex = directory.getAppliedIndexFile().readIndex();
+        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
+        long lastIndex = segments.isEmpty()
+                ? -1
+                : getStartIndex(segments.getLast())
+                        + TornTail.countIntactRecords(segments.getLast().getPath())
+                        - 1;
+        if (appliedIndex > Math.max(lastIndex, snapshots.getLastEntry().getIndex())) {
+            throw new IOException("The entry after index=" + lastIndex
+                    + " is missing or fails its checksum, but entries up to appliedIndex=" + appliedIndex
+                    + " were acknowledged. Restore a backup, or discard them with `gridshed log accept-data-loss`");
+        }
     }
 
     /** Afterwards the log is empty, starts after the snapshot, or contains the snapshot's last entry. */

@@ -52,6 +52,18 @@ final class TornTail {
         }
     }
 
+    /** Returns the number of records in {@code file} before the first that is damaged or unwritten. */
+    static int countIntactRecords(Path file) throws IOException {
+        var tail = new TornTail(Files.readAllBytes(file));
+        int recordCount = 0;
+        for (int start = HEADER_BYTES;
+                tail.isIntactRecord(start);
+                start = (int) tail.readFrame(start).end()) {
+            recordCount++;
+        }
+        return recordCount;
+    }
+
     private void truncateIfTorn(Path file, boolean hasOtherVoters) throws IOException {
         int intactBytes = HEADER_BYTES;
         while (isIntactRecord(intactBytes)) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartTest {
     /** Several election timeouts, in which unguarded replicas would elect a leader. */
@@ -171,5 +172,17 @@ class RestartTest {
                 .until(() -> IntStream.of(nodes)
                         .mapToObj(node -> group.getLog(node).getStatus())
                         .allMatch(status -> status.leaderId() == null && !status.isReady()));
+    }
+
+    @Test
+    @ExpectedToFail("Of three voters, a restarted one waits for the one that is down, since its own disk may be old")
+    void twoOfThreeVotersServeAfterOneOfThemRestarts() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 3)) {
+            group.stopNodes(1, 2);
+
+            group.startNodes(1);
+
+            assertThat(group.getLog(1).awaitReady()).succeedsWithin(Duration.ofSeconds(8));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -47,6 +48,26 @@ class TornTailTest {
 
             group.appendValue(0, "next");
             assertThat(group.readValues(voterCount - 1)).containsExactly("cancel", "next");
+        }
+    }
+
+    @Test
+    void soleVoterRefusesToDiscardAcknowledgedEntriesBehindZeroedSector() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            group.appendValue(0, "x".repeat(4 * SECTOR_BYTES));
+            group.appendValue(0, "cancel");
+            group.stopNodes(0);
+            Path segment = group.openDirectory(0).getSegmentDirectory().resolve("log_inprogress_0");
+            byte[] content = Files.readAllBytes(segment);
+            Arrays.fill(content, 2 * SECTOR_BYTES, 3 * SECTOR_BYTES, (byte) 0);
+            Files.write(segment, content);
+
+            assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("were acknowledged");
+            assertThat(segment).hasBinaryContent(content);
+
+            RaftLog.acceptDataLoss(group.getOptions(0));
+            group.startNodes(0);
+            assertThat(group.readValues(0)).isEmpty();
         }
     }
 
