@@ -61,6 +61,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against a center and a region of one node each. Each test has its own device. */
 class ReadingsCommandTest {
@@ -254,6 +255,26 @@ class ReadingsCommandTest {
                                 e -> assertThat(e.getProblem().status()).isEqualTo(429));
             });
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            "The parts of a split row are stored as measured readings, so a result that loses shed to the split has no flag")
+    void flagsTheReadingsOfASplitRow() throws IOException {
+        Instant start = START.minus(Duration.ofDays(6));
+        sendFile(HEADER + "e,%s,3600,1200\n".formatted(start), "readings", "import");
+        int device = control.getState().getRegistry().findDeviceIndex("e");
+        long cut = readings.getLog().readBarrier().join();
+
+        ReadingBlock block = readings.getSource()
+                .readBlock(new ReadingQuery(
+                        cut,
+                        device,
+                        device + 1,
+                        start.toEpochMilli(),
+                        start.plusSeconds(300).toEpochMilli()));
+
+        assertThat(block.getFlags(device, 0)).isNotEqualTo(ReadingFlags.PRESENT);
     }
 
     @Test
