@@ -10,6 +10,7 @@ import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -71,5 +72,10 @@ final class ViewCommand extends OperatorCommand {
                 "View of event %s: %s. It is not stored, and no statement uses it.%n", view.eventId(), view.method());
         ShowCommand.printTotals(out, view.totals(), view.missingRegions(), view.regions());
         ShowCommand.printRegions(out, view.regions());
+        view.regions().stream()
+                .filter(region -> region.parameters().lookBackDays() < VerificationParameters.MAX_LOOK_BACK_DAYS)
+                .forEach(region -> out.printf(
+                        "Retention limits the look-back in %s to %d days.%n",
+                        region.region(), region.parameters().lookBackDays()));
     }
 }

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What published results say about their coverage, their ramps and their method. */
@@ -168,6 +169,57 @@ class ResultMethodTest extends OneRegionFixture {
 
         assertThat(changeMethod("average_10", "first-key")).isEqualTo(first);
         assertThat(cluster.client.requestVersion("E1")).isEqualTo(second);
+    }
+
+    /** The earlier event has curtailed the devices in the later one's adjustment period. */
+    @Test
+    void takesNoAdjustmentFromTheCurtailedHoursOfAnEarlierEvent() {
+        north.startEvent("E1", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.advanceTime(Duration.ofHours(3));
+        north.startEvent("E2", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(IntStream.rangeClosed(-14 * 24, 4)
+                .mapToObj(hour -> new Reading(TREATED.getFirst(), hour, hour == 0 || hour == 4 ? 0 : 900))
+                .toList());
+
+        ResultVersion version =
+                cluster.client.changeMethod("E2", new MethodChangeRequest("pjm_4_of_5", "Tariff", true));
+
+        assertThat(version.event().manifest().totals().shedWh()).isEqualTo(900);
+        assertThat(version.event().manifest().totals().flagCounts()).containsEntry("unadjusted", 1L);
+        assertThat(exportAndAudit("E2")).contains("PASSED");
+    }
+
+    /** The two devices without history form a stratum, whose control has no reading in the rebound period. */
+    @Test
+    void namesTheCauseOfAReboundThatChangedThroughPooledControls() {
+        int device = TREATED.getFirst();
+        List<Integer> controls = SimulatedRegion.CANDIDATES.stream()
+                .filter(index -> !TREATED.contains(index))
+                .toList();
+        List<Reading> readings = ResultCluster.createReadings();
+        readings.removeIf(reading -> reading.deviceIndex() == device && reading.hour() < 0);
+        readings.removeIf(
+                reading -> reading.deviceIndex() == controls.getFirst() && (reading.hour() < 0 || reading.hour() > 1));
+        cluster.runEvent(readings);
+        cluster.client.requestVersion("E1");
+        north.addReadings(List.of(new Reading(controls.getLast(), 2, 5000, SimulatedRegion.Kind.CORRECTION)));
+        cluster.client.requestVersion("E1");
+
+        assertThat(CommandOutput.parseCsv(runCommand("diff", "E1")))
+                .filteredOn(row -> row.get("device_id").equals("north" + device))
+                .extracting(row -> row.get("causes"))
+                .containsExactly("control_group_changed");
+    }
+
+    @Test
+    void statesTheShortenedLookBackOfAView() {
+        cluster.runEvent(ResultCluster.createReadings());
+        north.expireReadings(-10 * 24);
+
+        assertThat(runCommand("view", "E1", "--method", "average_10"))
+                .contains("limits the look-back in north to 10 days");
     }
 
     private ResultVersion changeMethod(String method, String idempotencyKey) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -49,9 +50,13 @@ final class IntervalOwnership {
     /** @param measured the offsets from the event's ramp-in to the end of its rebound period */
     private record EventExtent(RegionEvent event, IntervalRange measured, EventAssignments assignments) {}
 
+    /** Intervals of an adjustment period, outside the measured ones, in which another event commanded {@code devices}. */
+    private record AdjustmentOverlap(RoaringBitmap devices, IntervalRange intervals) {}
+
     private final VerificationParameters parameters;
     private final IntervalRange measured;
     private final List<EventExtent> extents = new ArrayList<>();
+    private final List<AdjustmentOverlap> adjustmentOverlaps = new ArrayList<>();
 
     IntervalOwnership(
             RegionEvent event,
@@ -64,6 +69,7 @@ final class IntervalOwnership {
                 event, measured, new EventAssignments(event, participants, computeStartMillis(measured.start()))));
         for (RegionEvent other : otherEvents) {
             EventWindow window = EventWindow.computeWindow(other, parameters.intervalSeconds());
+            addAdjustmentOverlaps(other, window);
             var range = new IntervalRange(
                     computeOffset(window.rampInStartMillis()),
                     computeOffset(window.rampOutEndMillis()) + parameters.countReboundIntervals());
@@ -73,6 +79,28 @@ final class IntervalOwnership {
                         other, range, new EventAssignments(other, participants, window.rampInStartMillis())));
             }
         }
+    }
+
+    private void addAdjustmentOverlaps(RegionEvent other, EventWindow window) {
+        int otherStart = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampInStartMillis()));
+        int otherEnd = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampOutEndMillis()));
+        for (IntervalRange period : parameters.listAdjustmentRanges()) {
+            boolean isBeforeWindow = period.start() < 0;
+            int start =
+                    Math.max(otherStart, isBeforeWindow ? period.start() : Math.max(period.start(), measured.end()));
+            int end = Math.min(otherEnd, isBeforeWindow ? Math.min(period.end(), measured.start()) : period.end());
+            if (start < end) {
+                adjustmentOverlaps.add(new AdjustmentOverlap(other.selectedDevices(), new IntervalRange(start, end)));
+            }
+        }
+    }
+
+    /** Returns the unmeasured intervals of the adjustment periods that belong to other events. They may overlap. */
+    private List<IntervalRange> listAdjustmentOverlaps(int deviceIndex) {
+        return adjustmentOverlaps.stream()
+                .filter(overlap -> overlap.devices.contains(deviceIndex))
+                .map(AdjustmentOverlap::intervals)
+                .toList();
     }
 
     /** Returns the assignments of each participant's slot in a page, in log order. All are empty if no other event has a device there. */
@@ -96,6 +124,20 @@ final class IntervalOwnership {
     }
 
     Shares divideIntervals(Member member, List<Assignment> assignments, ReadingStatuses statuses) {
+        Shares shares = divideMeasuredIntervals(member, assignments, statuses);
+        return adjustmentOverlaps.isEmpty()
+                ? shares
+                : new Shares(
+                        Stream.concat(
+                                        shares.excludedIntervals.stream(),
+                                        listAdjustmentOverlaps(member.deviceIndex).stream())
+                                .distinct()
+                                .sorted(Comparator.comparingInt(IntervalRange::start))
+                                .toList(),
+                        shares.handoverSeconds);
+    }
+
+    private Shares divideMeasuredIntervals(Member member, List<Assignment> assignments, ReadingStatuses statuses) {
         List<IntervalRange> excluded = new ArrayList<>();
         if (member.firstOffset > measured.start()) {
             excluded.add(new IntervalRange(measured.start(), member.firstOffset));

@@ -121,6 +121,10 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())) {
             causes.add(Cause.SHARED_INTERVALS_CHANGED);
         }
+        if (causes.isEmpty() && usesControls) {
+            // Controls that are pooled only after the window set no flag.
+            causes.add(Cause.CONTROL_GROUP_CHANGED);
+        }
         return causes;
     }
 

@@ -58,7 +58,21 @@ final class DeviceInputs {
         }
         int windowStart = positions.windowStart();
         for (IntervalRange excluded : participant.excludedIntervals()) {
-            Arrays.fill(eventDayValues, windowStart + excluded.start(), windowStart + excluded.end(), MISSING);
+            int start = Math.clamp(windowStart + excluded.start(), 0, positions.measuredCount());
+            int end = Math.clamp(windowStart + excluded.end(), start, positions.measuredCount());
+            Arrays.fill(eventDayValues, start, end, MISSING);
+            if (parameters.resolveMethodVersion() >= 3) {
+                excludeAdjustmentIntervals(calendar, excluded);
+            }
+        }
+    }
+
+    private void excludeAdjustmentIntervals(RuleCalendar calendar, IntervalRange excluded) {
+        for (int position = positions.measuredCount(); position < calendar.positionCount; position++) {
+            int offset = calendar.eventDayOffsets[position];
+            if (offset >= excluded.start() && offset < excluded.end()) {
+                eventDayValues[position] = MISSING;
+            }
         }
     }
 

@@ -42,7 +42,9 @@ final class RuleCalendar {
 
     final VerificationParameters parameters;
     private final LocalDate eventDate;
-    private final int[] eventDayOffsets;
+
+    /** The interval offset of each position. */
+    final int[] eventDayOffsets;
 
     /** Appends every day that the rule can read to {@code allDays}, at the day's slot. */
     RuleCalendar(DayMatchingRule rule, VerificationParameters parameters, List<ReferenceDay> allDays) {
@@ -101,10 +103,8 @@ final class RuleCalendar {
     }
 
     private IntStream listOffsets(Period period) {
-        Instant origin = period.startHour() < 0 ? parameters.windowStart() : parameters.windowEnd();
-        return IntStream.range(
-                parameters.computeIntervalOffset(origin.plus(Duration.ofHours(period.startHour()))),
-                parameters.computeIntervalOffset(origin.plus(Duration.ofHours(period.endHour()))));
+        IntervalRange range = parameters.computeAdjustmentRange(period);
+        return IntStream.range(range.start(), range.end());
     }
 
     /** Returns the offsets with the same local clock time {@code daysAgo} days earlier; MIN_VALUE if there is none. */

@@ -152,6 +152,20 @@ public record VerificationParameters(
                 countWindowIntervals() + facts.rampOutIntervalCount() + countReboundIntervals());
     }
 
+    /** Returns the offsets of the method's adjustment periods. */
+    public List<IntervalRange> listAdjustmentRanges() {
+        return DayMatchingRule.getRule(method).adjustmentPeriods().stream()
+                .map(this::computeAdjustmentRange)
+                .toList();
+    }
+
+    IntervalRange computeAdjustmentRange(DayMatchingRule.Period period) {
+        Instant origin = period.startHour() < 0 ? windowStart : windowEnd;
+        return new IntervalRange(
+                computeIntervalOffset(origin.plus(Duration.ofHours(period.startHour()))),
+                computeIntervalOffset(origin.plus(Duration.ofHours(period.endHour()))));
+    }
+
     public int countReboundIntervals() {
         return Math.toIntExact(Math.ceilDiv(REBOUND_PERIOD.toSeconds(), intervalSeconds));
     }
