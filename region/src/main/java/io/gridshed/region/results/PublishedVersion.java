@@ -1,5 +1,6 @@
 package io.gridshed.region.results;
 
+import com.github.luben.zstd.ZstdException;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -16,15 +17,22 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A version in the store, with the immutable file that holds its parts. */
-record PublishedVersion(PublishedManifest<RegionalManifest> published, StoredVersion stored, Path file) {
-    static PublishedVersion locateVersion(StoredVersion stored, Path directory) {
+record PublishedVersion(
+        PublishedManifest<RegionalManifest> published,
+        StoredVersion stored,
+        Path file,
+        Consumer<Throwable> fatalErrorHandler) {
+    static PublishedVersion locateVersion(StoredVersion stored, Path directory, Consumer<Throwable> fatalErrorHandler) {
         return new PublishedVersion(
                 RegionResultsClient.parseManifest(stored.getPublication().getManifest()),
                 stored,
-                directory.resolve(stored.getPublication().getAttemptId() + ".parts"));
+                directory.resolve(stored.getPublication().getAttemptId() + ".parts"),
+                fatalErrorHandler);
     }
 
     RegionalManifest getManifest() {
@@ -35,14 +43,15 @@ record PublishedVersion(PublishedManifest<RegionalManifest> published, StoredVer
     List<ResultRow> readRows(int pageIndex) {
         return pageIndex < getManifest().pageCount()
                 ? RowCodec.decodeRows(
-                        ResultEncoding.decompressBytes(readPart(pageIndex)),
+                        decodePart(pageIndex, ResultEncoding::decompressBytes),
                         getManifest().formatVersion())
                 : List.of();
     }
 
     List<ControlSums> readControlSums() {
         return IntStream.range(getManifest().pageCount(), stored.getPartEndOffsetsCount())
-                .mapToObj(partIndex -> ResultEncoding.decompressJson(readPart(partIndex), ControlSums.class))
+                .mapToObj(partIndex ->
+                        decodePart(partIndex, part -> ResultEncoding.decompressJson(part, ControlSums.class)))
                 .toList();
     }
 
@@ -51,6 +60,17 @@ record PublishedVersion(PublishedManifest<RegionalManifest> published, StoredVer
                 .limit(getManifest().pageCount())
                 .map(root -> HashCode.fromBytes(root.toByteArray()))
                 .toList();
+    }
+
+    /** A corrupt part stops the node: every later version needs it, and only the leader publishes one. */
+    private <T> T decodePart(int partIndex, Function<ByteString, T> decoder) {
+        try {
+            return decoder.apply(readPart(partIndex));
+        } catch (ZstdException e) {
+            var corruption = new IOException("File " + file + " is corrupt in partIndex=" + partIndex, e);
+            fatalErrorHandler.accept(corruption);
+            throw new UncheckedIOException(corruption);
+        }
     }
 
     private ByteString readPart(int partIndex) {

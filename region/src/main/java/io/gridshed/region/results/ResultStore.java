@@ -19,6 +19,7 @@ import io.gridshed.core.results.proto.TimeRange;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.readings.ResultState;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.NodeContext;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -36,6 +37,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The result versions of a region, as a part of the state of its readings log.
@@ -54,6 +56,7 @@ public final class ResultStore implements ResultState, RetentionPins {
     private static final String OPEN_PARTS_FILE = "open-parts";
 
     private final Path directory;
+    private final Consumer<Throwable> fatalErrorHandler;
     private final Map<String, ImmutableList<PublishedVersion>> versionsByEventId = new ConcurrentHashMap<>();
     private volatile ImmutableRangeSet<Long> retainedMillis = ImmutableRangeSet.of();
     private volatile long releasedBeforeMillis;
@@ -63,6 +66,12 @@ public final class ResultStore implements ResultState, RetentionPins {
 
     /** Creates an empty store, and deletes the content of {@code directory}. */
     public ResultStore(Path directory) throws IOException {
+        this(directory, FatalErrors::haltProcess);
+    }
+
+    /** @param fatalErrorHandler called when a version's file is corrupt */
+    ResultStore(Path directory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        this.fatalErrorHandler = fatalErrorHandler;
         this.directory = Files.createDirectories(directory);
         MoreFiles.deleteDirectoryContents(directory);
     }
@@ -167,7 +176,7 @@ public final class ResultStore implements ResultState, RetentionPins {
                 state.getFormatVersion());
         for (StoredVersion stored :
                 state.getVersionsList().subList(versionsInLogOrder.size(), state.getVersionsCount())) {
-            PublishedVersion version = PublishedVersion.locateVersion(stored, directory);
+            PublishedVersion version = PublishedVersion.locateVersion(stored, directory, fatalErrorHandler);
             Files.createLink(
                     version.file(), snapshotDirectory.resolve(version.file().getFileName()));
             addVersion(version);
@@ -229,7 +238,7 @@ public final class ResultStore implements ResultState, RetentionPins {
             endOffset += part.getContent().size();
             stored.addPartRoots(part.getRoot()).addPartEndOffsets(endOffset);
         }
-        PublishedVersion version = PublishedVersion.locateVersion(stored.build(), directory);
+        PublishedVersion version = PublishedVersion.locateVersion(stored.build(), directory, fatalErrorHandler);
         try (OutputStream output = openOutput(version.file())) {
             for (AddPart part : parts.values()) {
                 part.getContent().writeTo(output);

@@ -1,6 +1,7 @@
 package io.gridshed.region.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.results.SignedManifest;
@@ -61,6 +62,22 @@ class ResultStoreTest {
 
         assertThat(commitVersion(1, "")).contains("is not the newest");
         assertThat(store.getVersions("E1")).hasSize(1);
+    }
+
+    @Test
+    void reportsCorruptPartAsFatal() throws IOException {
+        List<Throwable> fatalErrors = new ArrayList<>();
+        store = new ResultStore(directory.resolve("store"), fatalErrors::add);
+        // These parts are no Zstandard frames.
+        commitVersion(1, "");
+        PublishedVersion version = store.getVersions("E1").getFirst();
+
+        assertThatThrownBy(version::readControlSums).hasMessageContaining("is corrupt");
+
+        assertThat(fatalErrors)
+                .singleElement()
+                .asString()
+                .contains(version.file().toString());
     }
 
     /** A power loss at any entry leaves a snapshot, or none, and the entries after it. */

@@ -14,6 +14,7 @@ import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.ThreadPriorities;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -81,7 +82,7 @@ public final class SegmentStore implements ReadingStore {
     /**
      * Creates an empty store. Deletes what {@code directory} holds, which must be on the file system of the snapshots.
      *
-     * @param fatalErrorHandler called when a background write fails
+     * @param fatalErrorHandler called when a background write fails, or a segment is corrupt
      */
     public SegmentStore(Path directory, ReadingGrid grid, long memtableBytes, Consumer<Throwable> fatalErrorHandler)
             throws IOException {
@@ -138,6 +139,10 @@ public final class SegmentStore implements ReadingStore {
             for (Memtable memtable : current.memtables()) {
                 memtable.scanRuns(query::findNextDevice, query.endDeviceIndex(), firstInterval, endInterval, consumer);
             }
+        } catch (UncheckedIOException corruption) {
+            // Only the leader publishes results, so it must not stay with a segment that it cannot read.
+            fatalErrorHandler.accept(corruption);
+            throw corruption;
         } finally {
             viewLock.readLock().unlock();
         }

@@ -143,6 +143,28 @@ class SegmentStoreTest {
     }
 
     @Test
+    void reportsCorruptBlockAsFatal() throws IOException {
+        Path file;
+        try (SegmentStore store = openStore("store", 1 << 20)) {
+            store.addBatch(new LoggedBatch(1, false, packBatch(createBatch(0, createChunk(0, 5, 6, 7))), Map.of()));
+            file = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "snapshot")));
+        }
+        byte[] content = Files.readAllBytes(file);
+        content[0] ^= 2;
+        Files.write(file, content);
+
+        try (SegmentStore store = openStore("store", 1 << 20)) {
+            store.restoreSnapshot(file.getParent());
+            assertThatThrownBy(() -> readStore(store, createFullQuery(1))).hasMessageContaining("is corrupt");
+        }
+
+        assertThat(fatalErrors)
+                .singleElement()
+                .asString()
+                .contains(file.getFileName().toString());
+    }
+
+    @Test
     void failsSnapshotsAfterFailedFlush() throws IOException {
         try (SegmentStore store = openStore("store", 1)) {
             Files.delete(directory.resolve("store"));
