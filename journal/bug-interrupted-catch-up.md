@@ -16,11 +16,15 @@ snapshot's, so the next append removed it. And an empty node votes only after an
 snapshot, the follower lowers the index. `InitializingVoter` answers vote requests until Ratis does. The restart rule's bounds make that safe for a
 node that has forgotten everything. It also covers a voter that restarts under a joint membership.
 
+The comparison with Ratis also suggested that a crash between the truncation and the rename of a closed segment leaves a file that the node refuses. Our first
+test refuted that: the node starts. It fails at its next truncation, which looks for the file under the new name. A start now completes the rename.
+
 ## Cost
 
 One more field in the manifest, which 0.2.0 ignores.
 
 ## Tests
 
+`FollowerLogTest.truncatesAgainAfterCrashBetweenTruncationAndRename`.
 `FollowerLogTest.discardsLogThatDoesNotLeadToSnapshotAtStart` and `keepsMembershipOfSnapshotAfterNextAppend`;
 `MembershipTest.twoVotersRecoverFromOneEmptyDisk`.

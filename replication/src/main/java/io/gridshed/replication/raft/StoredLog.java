@@ -5,6 +5,7 @@ import io.gridshed.replication.LogPeer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +49,9 @@ final class StoredLog implements AutoCloseable {
             directory.getAppliedIndexFile().deleteFile();
         } else {
             checkAcknowledgedEntriesExist();
+        }
+        if (hasOtherVoters) {
+            finishInterruptedTruncation();
         }
         TornTail.discardTornTail(directory.getSegmentDirectory(), hasOtherVoters);
         discardSegmentsThatContradictSnapshot();
@@ -114,6 +118,23 @@ final class StoredLog implements AutoCloseable {
             throw new IOException("The entry after index=" + lastIndex
                     + " is missing or fails its checksum, but entries up to appliedIndex=" + appliedIndex
                     + " were acknowledged. Restore a backup, or discard them with `gridshed log accept-data-loss`");
+        }
+    }
+
+    /** Ratis deletes the later segments, truncates a closed one, and only then corrects the end index in its name. */
+    private void finishInterruptedTruncation() throws IOException {
+        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
+        if (segments.isEmpty()
+                || !segments.getLast().getPath().getFileName().toString().contains("-")) {
+            return;
+        }
+        Path file = segments.getLast().getPath();
+        long startIndex = getStartIndex(segments.getLast());
+        int entryCount = readEntries(segments.getLast()).size();
+        Path renamed = file.resolveSibling("log_" + startIndex + "-" + (startIndex + entryCount - 1));
+        if (entryCount > 0 && !renamed.equals(file)) {
+            LOG.warn("Renaming the truncated file={} to {}", file, renamed.getFileName());
+            Files.move(file, renamed, StandardCopyOption.ATOMIC_MOVE);
         }
     }
 

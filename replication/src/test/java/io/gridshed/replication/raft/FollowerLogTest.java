@@ -74,6 +74,25 @@ class FollowerLogTest {
         }
     }
 
+    /** Ratis truncates a closed segment, and then renames it. */
+    @Test
+    void truncatesAgainAfterCrashBetweenTruncationAndRename() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            writeUncommittedEntries(group, 5);
+            Path segments = group.openDirectory(0).getSegmentDirectory();
+            Files.move(segments.resolve("log_inprogress_0"), segments.resolve("log_0-8"));
+
+            try (var leader = TestLeader.restartFollower(group)) {
+                leader.appendEntries(
+                        TermIndex.valueOf(TERM, 2), List.of(createMembership(TERM + 1, 3, group.getPeers(0, 1, 2))));
+            }
+
+            assertThat(group.readStoredEntries(0))
+                    .extracting(LogEntryProto::getTerm)
+                    .containsExactly(TERM, TERM, TERM, TERM + 1);
+        }
+    }
+
     @Test
     void keepsMatchingLogThatIsLongerThanReceivedSnapshot() throws IOException {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
