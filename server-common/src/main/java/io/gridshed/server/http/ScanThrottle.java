@@ -42,6 +42,7 @@ public final class ScanThrottle {
     }
 
     /** Returns the result of {@code slice}, which computes for some milliseconds and does not wait for the network. */
+    @SuppressWarnings("ThreadPriorityCheck") // The yield frees a carrier; no result depends on the scheduler.
     public static <T> T runSlice(Supplier<T> slice) {
         PERMITS.acquireUninterruptibly();
         try {
