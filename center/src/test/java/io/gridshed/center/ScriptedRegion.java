@@ -16,6 +16,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
+    /** These events have ended in the region, which accepts only their cancel. */
+    public final Set<String> endedEventIds = ConcurrentHashMap.newKeySet();
+
     final List<Integer> messageSizes = new CopyOnWriteArrayList<>();
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
@@ -36,10 +40,18 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     volatile Runnable beforeChange = () -> {};
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
-    volatile double capacityWatts = 1e6;
+    public volatile double capacityWatts = 1e6;
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
+
+    private volatile boolean isQuoteFailing;
+
+    /** As {@link #isReachable}, but a quote fails without the retries that last until the caller's timeout. */
+    public void setCutOff(boolean isCutOff) {
+        isQuoteFailing = isCutOff;
+        isReachable = !isCutOff;
+    }
 
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
@@ -64,6 +76,10 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
         quotesReady.join();
+        if (isQuoteFailing) {
+            observer.onError(Status.INTERNAL.asException());
+            return;
+        }
         if (isSheddingQuotes) {
             observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
             return;
@@ -80,7 +96,12 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
         sendResponse(observer, () -> {
             EventSpec applied = events.merge(
-                    spec.getEventId(), spec, (held, sent) -> sent.getRevision() > held.getRevision() ? sent : held);
+                    spec.getEventId(),
+                    spec,
+                    (held, sent) -> sent.getRevision() > held.getRevision()
+                                    && (sent.getIsCancelled() || !endedEventIds.contains(sent.getEventId()))
+                            ? sent
+                            : held);
             return DeliverEventResponse.newBuilder()
                     .setResult(ControlResult.newBuilder().setLogIndex(appliedIndex.incrementAndGet()))
                     .setAppliedRevision(applied.getRevision())

@@ -18,6 +18,7 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.time.Instant;
+import java.util.List;
 
 /** Reads and writes OpenADR's JSON, whose keys are camelCase and in which an unknown key is ignored. */
 final class Documents {
@@ -36,6 +37,9 @@ final class Documents {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .build();
 
+    private static final List<String> UNUSED_FIELDS =
+            List.of("randomizeStart", "reportDescriptors", "programDescriptions", "attributes");
+
     private Documents() {}
 
     static <T> T parseDocument(JsonNode document, Class<T> type) {
@@ -44,6 +48,19 @@ final class Documents {
             return MAPPER.treeToValue(document, type);
         } catch (JsonProcessingException e) {
             throw new InvalidInputException(Mappers.describeError(e), e);
+        }
+    }
+
+    /** Parses a polled document, without its fields that have no effect if one of them is invalid. */
+    static <T> T parsePolledDocument(JsonNode document, Class<T> type) {
+        try {
+            return parseDocument(document, type);
+        } catch (InvalidInputException _) {
+            JsonNode reduced = document.deepCopy();
+            for (String field : UNUSED_FIELDS) {
+                reduced.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
+            }
+            return parseDocument(reduced, type);
         }
     }
 
@@ -101,12 +118,13 @@ final class Documents {
     static boolean isCancellation(JsonNode event) {
         JsonNode period = event.path("intervalPeriod");
         if (period.hasNonNull("start")) {
-            return isCancelPeriod(period)
+            return isCancelPeriod(period, event)
                     || (hasMinimalStart(event) && hasZeroDuration(event) && !hasPositiveDuration(event));
         }
         JsonNode intervals = event.path("intervals");
         return !intervals.isEmpty()
-                && Streams.stream(intervals).allMatch(interval -> isCancelPeriod(interval.path("intervalPeriod")));
+                && Streams.stream(intervals)
+                        .allMatch(interval -> isCancelPeriod(interval.path("intervalPeriod"), event));
     }
 
     /**
@@ -150,7 +168,11 @@ final class Documents {
         return Times.isZeroDuration(eventOrPeriod.path("duration").asText());
     }
 
-    private static boolean isCancelPeriod(JsonNode period) {
-        return Times.isBeginningOfTime(period.path("start").asText()) && hasZeroDuration(period);
+    /** An absent duration is the default, {@code PT0S}, unless {@code event} has another one anywhere. */
+    private static boolean isCancelPeriod(JsonNode period, JsonNode event) {
+        return Times.isBeginningOfTime(period.path("start").asText())
+                && (hasZeroDuration(period)
+                        || event.findValues("duration").stream()
+                                .allMatch(duration -> duration.isNull() || Times.isZeroDuration(duration.asText())));
     }
 }

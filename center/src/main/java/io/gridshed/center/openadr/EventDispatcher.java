@@ -6,27 +6,31 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
+import io.gridshed.center.openadr.StepGuards.Extent;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TargetStep;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -68,7 +72,8 @@ final class EventDispatcher {
                             .setDocument(document)
                             .setParentId(event.programId())
                             .setModifiedMillis(modifiedMillis);
-                    EventLink.Builder link = object.getLinkBuilder().setRevision(revision);
+                    EventLink.Builder link =
+                            object.getLinkBuilder().setRevision(revision).clearOperatorAmendMillis();
                     planSteps(link, event, program, modifiedMillis);
                     prepareOperation(operation, base, link, event, program);
                     operation.getOpenadrChangeBuilder().setObject(object);
@@ -103,12 +108,13 @@ final class EventDispatcher {
                         .addAllCancelledEventIds(base.getLink().getEventIdsList()));
     }
 
-    /** Amends the target of the active event if a step with another target has begun. */
+    /** Amends the active event if a step has begun that has another target, or that ends an operator's amend. */
     void applyCurrentStep(OpenAdrObject base) {
         EventLink link = base.getLink();
         long nowMillis = replica.getEpochMillis();
         StepPlanner.findStep(link.getStepsList(), nowMillis)
-                .filter(step -> step.getStartMillis() <= nowMillis && step.getWatts() != link.getAppliedWatts())
+                .filter(step -> step.getStartMillis() <= nowMillis
+                        && (step.getWatts() != link.getAppliedWatts() || followsOperatorAmend(link, step)))
                 .filter(_ -> findActiveEvent(link)
                         .filter(active -> !isCancelledByOperator(active) && nowMillis < active.getEndMillis())
                         .isPresent())
@@ -117,31 +123,69 @@ final class EventDispatcher {
                     String key = "openadr-step-%s-%d-%d"
                             .formatted(base.getId(), base.getChangeCount(), step.getStartMillis());
                     OpenAdrObject.Builder object = ObjectStore.createSuccessor(base);
-                    object.getLinkBuilder().setAppliedWatts(step.getWatts());
+                    AmendEvent.Builder amend = AmendEvent.newBuilder()
+                            .setEventId(link.getActiveEventId())
+                            .setTargetWatts(step.getWatts());
+                    if (followsOperatorAmend(link, step)) {
+                        selectStep(object.getLinkBuilder(), step);
+                        amend.setEndMillis(object.getLink().getOccurrenceEndMillis());
+                    } else {
+                        object.getLinkBuilder().setAppliedWatts(step.getWatts());
+                    }
                     store.commitRequest(
                             new Caller(base.getClientId(), key),
                             "step_event",
                             ImmutableMap.of("id", base.getId(), "target_mw", RegionViews.toMegawatts(step.getWatts())),
-                            operation -> {
-                                operation
-                                        .getAmendEventBuilder()
-                                        .setEventId(link.getActiveEventId())
-                                        .setTargetWatts(step.getWatts());
-                                operation.getOpenadrChangeBuilder().setObject(object);
-                            });
+                            operation -> operation
+                                    .setAmendEvent(amend)
+                                    .getOpenadrChangeBuilder()
+                                    .setObject(object));
                 });
     }
 
-    /** Schedules the next occurrence once the active event has ended, so that operators can see and cancel it. */
+    /**
+     * Schedules the next occurrence once the active event has ended, so that operators can see and cancel it. Also
+     * dispatches the rest of the present occurrence, if its extension reached a region too late.
+     */
     void scheduleNextOccurrence(OpenAdrObject base) {
         EventLink link = base.getLink();
         long nowMillis = replica.getEpochMillis();
-        long previousEndMillis = link.getOccurrenceEndMillis();
-        StepPlanner.findStep(link.getStepsList(), nowMillis)
-                .filter(step -> previousEndMillis != 0 && previousEndMillis < step.getStartMillis())
-                .ifPresent(step -> findActiveEvent(link)
-                        .filter(previous -> !isCancelledByOperator(previous) && previous.getEndMillis() <= nowMillis)
-                        .ifPresent(previous -> createOccurrence(base, previous, step)));
+        List<TargetStep> steps = link.getStepsList().stream()
+                .filter(step -> nowMillis < step.getEndMillis())
+                .toList();
+        EventRecord previous = steps.isEmpty() ? null : findActiveEvent(link).orElse(null);
+        if (previous == null || isCancelledByOperator(previous)) {
+            return;
+        }
+        if (!findLapsedRegions(link, previous, nowMillis).isEmpty()) {
+            createOccurrence(base, previous, steps.getFirst());
+        } else if (previous.getEndMillis() <= nowMillis) {
+            long previousEndMillis = link.getOccurrenceEndMillis();
+            steps.stream()
+                    .filter(step -> (previousEndMillis != 0 && previousEndMillis < step.getStartMillis())
+                            || followsOperatorAmend(link, step))
+                    .findFirst()
+                    .ifPresent(step -> createOccurrence(base, previous, step));
+        }
+    }
+
+    /** Returns the regions in which {@code active} ended before an extension arrived whose steps are still due. */
+    static Set<String> findLapsedRegions(EventLink link, EventRecord active, long nowMillis) {
+        return nowMillis < link.getOccurrenceEndMillis()
+                        && link.getStepsCount() > 0
+                        && link.getOperatorAmendMillis() == 0
+                        && !active.getIsCancelled()
+                ? Maps.filterValues(active.getSharesMap(), EventDispatcher::hasLapsed)
+                        .keySet()
+                : Set.of();
+    }
+
+    private static boolean hasLapsed(Share share) {
+        return EventTable.isClosed(share) && !share.getIsCancelledLocally();
+    }
+
+    private static boolean followsOperatorAmend(EventLink link, TargetStep step) {
+        return link.getOperatorAmendMillis() != 0 && link.getOperatorAmendMillis() < step.getStartMillis();
     }
 
     private void createOccurrence(OpenAdrObject base, EventRecord previous, TargetStep step) {
@@ -157,24 +201,39 @@ final class EventDispatcher {
                     prepareCreation(
                             operation,
                             link,
-                            createRequest(base, link, step, previous.getName(), scope, previous.getPriority()));
+                            createRequest(base, link, step, previous.getName(), scope, previous.getPriority()),
+                            /* replacesActive= */ replica.getEpochMillis() < previous.getEndMillis());
                     operation.getOpenadrChangeBuilder().setObject(object);
                 });
     }
 
     private static void selectStep(EventLink.Builder link, TargetStep step) {
         link.setAppliedWatts(step.getWatts())
+                .clearOperatorAmendMillis()
                 .setOccurrenceEndMillis(StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step));
     }
 
     /** The new dispatch event inherits the opt-outs and regional cancels of the earlier ones of {@code link}. */
-    private void prepareCreation(OperatorRequest.Builder operation, EventLink.Builder link, EventRequest request) {
+    private void prepareCreation(
+            OperatorRequest.Builder operation, EventLink.Builder link, EventRequest request, boolean replacesActive) {
         quoter.prepareCreation(request, operation);
-        if (!operation.hasRefusal()) {
-            EventRecord.Builder created = operation.getCreateEventBuilder().getEventBuilder();
-            created.addAllReplacedEventIds(link.getEventIdsList());
-            link.addEventIds(created.getEventId()).setActiveEventId(created.getEventId());
+        if (operation.hasRefusal()) {
+            return;
         }
+        CreateEvent.Builder creation = operation.getCreateEventBuilder();
+        List<EventRecord> earlierEvents = replica.readState(state -> link.getEventIdsList().stream()
+                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
+                .toList());
+        if (!earlierEvents.isEmpty()) {
+            SuccessorQuotes.addHeldCapacity(creation, earlierEvents.getLast(), replica.getEpochMillis());
+        }
+        if (replacesActive) {
+            SuccessorQuotes.keepUnreachableShares(creation, earlierEvents);
+            operation.getOpenadrChangeBuilder().addCancelledEventIds(link.getActiveEventId());
+        }
+        EventRecord.Builder created = creation.getEventBuilder();
+        created.addAllReplacedEventIds(link.getEventIdsList());
+        link.addEventIds(created.getEventId()).setActiveEventId(created.getEventId());
     }
 
     /** Returns whether an operator cancelled the active event, at the center or in every region. */
@@ -208,7 +267,17 @@ final class EventDispatcher {
         if (link.getRevision() == 1 && link.getEventIdsCount() == 0) {
             planner.checkFirstRevision(Math.min(modifiedMillis, nowMillis));
         }
-        link.clearSteps();
+        boolean keepsBound = link.getOpenEndedStartMillis() != 0
+                && StepPlanner.findStep(link.getStepsList(), nowMillis).isPresent();
+        long dispatchMillis = Math.min(
+                nowMillis,
+                keepsBound
+                        ? link.getOpenEndedStartMillis()
+                        : findActiveEvent(link.build())
+                                .filter(active -> nowMillis < active.getEndMillis())
+                                .map(EventRecord::getStartMillis)
+                                .orElse(nowMillis));
+        link.clearSteps().clearOpenEndedStartMillis();
         if (!planner.hasPayload()) {
             return;
         }
@@ -217,11 +286,11 @@ final class EventDispatcher {
         } else if (link.getAnchorMillis() == 0) {
             link.setAnchorMillis(Math.min(modifiedMillis, nowMillis));
         }
-        long dispatchMillis = findActiveEvent(link.build())
-                .filter(active -> nowMillis < active.getEndMillis())
-                .map(active -> Math.min(nowMillis, active.getStartMillis()))
-                .orElse(nowMillis);
         link.addAllSteps(planner.planSteps(link.getAnchorMillis(), dispatchMillis));
+        if (link.getStepsCount() > 0 && planner.isOpenEnded(link.getAnchorMillis())) {
+            link.setOpenEndedStartMillis(
+                    Math.max(dispatchMillis, link.getSteps(0).getStartMillis()));
+        }
     }
 
     private void prepareOperation(
@@ -233,6 +302,7 @@ final class EventDispatcher {
         long nowMillis = replica.getEpochMillis();
         Optional<EventRecord> active = findActiveEvent(base.getLink());
         if (link.getIsCancelled()
+                || link.getIsCancelledByOperator()
                 || active.filter(EventDispatcher::isCancelledByOperator).isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(
                     Refusal.Reason.REASON_CONFLICT,
@@ -249,68 +319,55 @@ final class EventDispatcher {
             // The amendment ends the event, so devices return as they do at its end.
             unfinished.ifPresent(record -> {
                 link.clearActiveEventId();
-                operation
-                        .getOpenadrChangeBuilder()
-                        .addCancelledEventIds(record.getEventId())
-                        .setCancelRampMillis(record.getRestoreWindowMillis());
+                operation.getOpenadrChangeBuilder().addCancelledEventIds(record.getEventId());
+                setRestoreRamp(operation, record);
             });
             return;
         }
         selectStep(link, step.get());
         EventRequest request = createRequest(base, link, event, program, step.get());
-        EventRecord.Builder planned;
+        EventRecord planned;
         if (unfinished.isPresent() && canAmend(unfinished.get(), request, nowMillis)) {
-            long endMillis = link.getOccurrenceEndMillis();
             operation
                     .getAmendEventBuilder()
                     .setEventId(link.getActiveEventId())
                     .setTargetWatts(step.get().getWatts())
-                    .setEndMillis(endMillis);
-            planned = unfinished.get().toBuilder().setEndMillis(endMillis);
+                    .setEndMillis(link.getOccurrenceEndMillis());
+            planned = unfinished.get();
         } else {
-            prepareCreation(operation, link, request);
-            if (operation.hasRefusal()) {
-                return;
-            }
-            unfinished.ifPresent(
-                    record -> operation.getOpenadrChangeBuilder().addCancelledEventIds(record.getEventId()));
+            prepareCreation(operation, link, request, unfinished.isPresent());
             CreateEvent creation = operation.getCreateEvent();
             if (creation.getCapacityWattsCount() == 0) {
-                // No region answered. The state machine's refusal says so, and a guard would only mislead.
+                // Refused, or no region answered. The state machine's refusal says so, and a guard would only mislead.
                 return;
             }
+            // Unlike a postponement, a zero or a gap at the present time ends the shed with its restore window.
+            boolean isInGap = nowMillis < step.get().getStartMillis()
+                    && new StepPlanner(event, program, settings).getStartMillis(link.getAnchorMillis()) <= nowMillis;
+            unfinished
+                    .filter(record -> isInGap && record.getStartMillis() <= nowMillis)
+                    .ifPresent(record -> setRestoreRamp(operation, record));
             planned = creation.getEvent().toBuilder()
-                    .setQuotedCapacityWatts(
-                            creation.getCapacityWattsMap().values().stream().reduce(0.0, Double::sum));
+                    .setQuotedCapacityWatts(SuccessorQuotes.sumValues(creation.getCapacityWattsMap()))
+                    .build();
         }
         if (!settings.getProgram(program.programName()).confirm()) {
-            applyGuards(operation, planned, link, program);
+            Extent accepted = active.map(
+                            record -> StepGuards.measureExtent(base.getLink(), record.getStartMillis(), nowMillis))
+                    .orElse(Extent.NONE);
+            Extent requested = StepGuards.measureExtent(link, planned.getStartMillis(), nowMillis);
+            List<String> warnings = StepGuards.findWarnings(planned, requested, accepted, quoter.getGuardLimits());
+            if (!warnings.isEmpty()) {
+                operation.setRefusal(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
+                        "%s To accept such events, set settings.openadr.programs.%s.confirm in cluster.yaml."
+                                .formatted(String.join(" ", warnings), program.programName())));
+            }
         }
     }
 
-    /** Guards the highest remaining step and the longest occurrence now, since nobody could be asked later. */
-    private void applyGuards(
-            OperatorRequest.Builder operation, EventRecord.Builder planned, EventLink.Builder link, Program program) {
-        long nowMillis = replica.getEpochMillis();
-        planned.setTargetWatts(link.getStepsList().stream()
-                .filter(step -> nowMillis < step.getEndMillis())
-                .mapToLong(TargetStep::getWatts)
-                .max()
-                .orElse(0));
-        long laterDurationMillis = link.getStepsList().stream()
-                .filter(step -> link.getOccurrenceEndMillis() < step.getStartMillis())
-                .mapToLong(
-                        step -> StepPlanner.findOccurrenceEndMillis(link.getStepsList(), step) - step.getStartMillis())
-                .max()
-                .orElse(0);
-        planned.setEndMillis(Math.max(planned.getEndMillis(), planned.getStartMillis() + laterDurationMillis));
-        List<String> warnings = EventGuards.findWarnings(planned.build(), quoter.getGuardLimits());
-        if (!warnings.isEmpty()) {
-            operation.setRefusal(RequestRunner.createRefusal(
-                    Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
-                    "%s To accept such events, set settings.openadr.programs.%s.confirm in cluster.yaml."
-                            .formatted(String.join(" ", warnings), program.programName())));
-        }
+    private static void setRestoreRamp(OperatorRequest.Builder operation, EventRecord cancelled) {
+        operation.getOpenadrChangeBuilder().setCancelRampMillis(cancelled.getRestoreWindowMillis());
     }
 
     private EventRequest createRequest(
@@ -351,13 +408,14 @@ final class EventDispatcher {
         return number == 1 ? id : id + "-" + number;
     }
 
-    /** A dispatch event's start, scope and priority are fixed. A change of one replaces the event. */
+    /** A dispatch event's start, scope and priority are fixed. A change of one replaces the event, as does its end in a region. */
     private boolean canAmend(EventRecord current, EventRequest request, long nowMillis) {
         EventRecord draft = quoter.createDraft(request, "");
         long startMillis = RegionViews.toEpochMillis(request.start());
         return Math.max(nowMillis, startMillis) == Math.max(nowMillis, current.getStartMillis())
                 && draft.getScope().equals(current.getScope())
                 && draft.getNamedRegionsList().equals(current.getNamedRegionsList())
-                && draft.getPriority() == current.getPriority();
+                && draft.getPriority() == current.getPriority()
+                && current.getSharesMap().values().stream().noneMatch(EventDispatcher::hasLapsed);
     }
 }

@@ -16,7 +16,6 @@ import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.PolledOrigin;
@@ -30,7 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +44,8 @@ final class EventPoller {
     private final String serverName;
     private final List<String> programNames;
     private final OpenAdrSettings settings;
-    private final VtnClient client;
+    private final TargetedReader reader;
+    private final PolledEvents events;
     private final CenterReplica replica;
     private final ObjectStore store;
     private final EventDispatcher dispatcher;
@@ -54,20 +54,15 @@ final class EventPoller {
     /** A document that was invalid or refused, and is not tried again before {@code retryMillis}. */
     private record Failure(JsonNode document, long retryMillis) {}
 
-    EventPoller(
-            String serverName,
-            OpenAdrSettings settings,
-            VtnClient client,
-            CenterReplica replica,
-            ObjectStore store,
-            EventDispatcher dispatcher) {
-        this.serverName = serverName;
-        programNames = requireNonNull(settings.servers().get(serverName)).programNames();
+    EventPoller(PolledEvents events, OpenAdrSettings settings, VtnClient client) {
+        this.events = events;
         this.settings = settings;
-        this.client = client;
-        this.replica = replica;
-        this.store = store;
-        this.dispatcher = dispatcher;
+        serverName = events.serverName();
+        programNames = requireNonNull(settings.servers().get(serverName)).programNames();
+        reader = new TargetedReader(client, settings.targets());
+        replica = events.replica();
+        store = events.store();
+        dispatcher = events.dispatcher();
     }
 
     /** Returns the number of the server's events that the last poll found invalid or refused. */
@@ -76,12 +71,9 @@ final class EventPoller {
     }
 
     void pollEvents() throws IOException {
-        // Reading the stored events first fences a deposed leader: what it fetched applies only to the state that it
-        // read.
-        Map<String, OpenAdrObject> storedEvents = store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
-                .filter(event -> event.getOrigin().getServerName().equals(serverName))
-                .collect(Collectors.toMap(event -> event.getOrigin().getRemoteId(), event -> event));
-        var reader = TargetedReader.createReader(client, settings.targets());
+        // Before any request, as PolledEvents.changeEvent requires.
+        Map<String, OpenAdrObject> storedEvents = events.listEvents();
+        reader.startPoll();
         Map<String, JsonNode> programs = Maps.filterValues(
                 reader.listObjects("/programs", ImmutableMultimap.of()),
                 program -> programNames.contains(program.path("programName").asText()));
@@ -90,18 +82,18 @@ final class EventPoller {
             documents.putAll(
                     reader.listObjects("/events", ImmutableMultimap.of("programID", programId, "active", "true")));
         }
-        List<IOException> fetchFailures = new ArrayList<>();
+        List<IOException> failures = new ArrayList<>();
         for (OpenAdrObject stored : storedEvents.values()) {
             String remoteId = stored.getOrigin().getRemoteId();
-            if (!documents.containsKey(remoteId) && isUnfinished(stored)) {
+            if (!documents.containsKey(remoteId) && events.isUnfinished(stored)) {
                 // Pages shift when an event is deleted during the poll, so absence from the list proves nothing.
                 try {
                     reader.fetchEvent(stored)
                             .ifPresentOrElse(
                                     document -> documents.put(remoteId, document),
-                                    () -> dispatcher.cancelEvent(createCaller(), stored, /* isDeleted= */ true));
-                } catch (IOException e) {
-                    fetchFailures.add(e);
+                                    () -> events.cancelEvent(stored, /* isDeleted= */ true));
+                } catch (IOException | ProblemException e) {
+                    failures.add(createFailure(remoteId, e));
                 }
             }
         }
@@ -109,10 +101,17 @@ final class EventPoller {
         // Cancels go first, because a creation can wait for the quote of a region that is cut off.
         documents.entrySet().stream()
                 .sorted(Comparator.comparing(entry -> !Documents.isCancellation(entry.getValue())))
-                .forEachOrdered(entry -> tryDocument(
-                        entry.getKey(), entry.getValue(), storedEvents.get(entry.getKey()), programs, reader));
-        if (!fetchFailures.isEmpty()) {
-            throw fetchFailures.getFirst();
+                .forEachOrdered(entry -> {
+                    try {
+                        tryDocument(entry.getKey(), entry.getValue(), storedEvents.get(entry.getKey()), programs);
+                    } catch (IOException | RuntimeException e) {
+                        // One event must not hold up the others.
+                        failures.add(createFailure(entry.getKey(), e));
+                    }
+                });
+        reader.findGrantFailure().ifPresent(failures::add);
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
         }
         for (String name : programNames) {
             if (programs.values().stream()
@@ -122,13 +121,14 @@ final class EventPoller {
         }
     }
 
-    /** One defective event must not hold up the others. */
+    private static IOException createFailure(String remoteId, Exception cause) {
+        return new IOException("eventID=%s: %s".formatted(Ascii.truncate(remoteId, 128, "..."), cause), cause);
+    }
+
+    /** Counts a document that is invalid or refused. After any other failure, the next poll tries it again. */
     private void tryDocument(
-            String remoteId,
-            JsonNode document,
-            @Nullable OpenAdrObject stored,
-            Map<String, JsonNode> programs,
-            TargetedReader reader) {
+            String remoteId, JsonNode document, @Nullable OpenAdrObject stored, Map<String, JsonNode> programs)
+            throws IOException {
         Failure failure = failuresByRemoteId.get(remoteId);
         if (failure != null
                 && failure.document().equals(document)
@@ -136,39 +136,29 @@ final class EventPoller {
             return;
         }
         try {
-            applyDocument(remoteId, document, stored, programs, reader);
+            applyDocument(remoteId, document, stored, programs);
             failuresByRemoteId.remove(remoteId);
         } catch (InvalidInputException e) {
             commitRefusal(remoteId, document, String.valueOf(e.getMessage()));
             recordFailure(remoteId, document, e);
         } catch (ProblemException e) {
-            boolean isRefusal = e.getProblem().hasType(ProblemType.REFUSED)
-                    || e.getProblem().hasType(ProblemType.CONFIRMATION_REQUIRED);
-            if (!isRefusal) {
+            if (!e.getProblem().hasType(ProblemType.REFUSED)
+                    && !e.getProblem().hasType(ProblemType.CONFIRMATION_REQUIRED)) {
                 throw e;
             }
-            // A refusal because a step changed the stored event first is tried again at the next poll.
-            if (stored == null
-                    || store.listObjects(OpenAdrObject.Type.TYPE_EVENT).contains(stored)) {
-                recordFailure(remoteId, document, e);
-            }
+            recordFailure(remoteId, document, e);
         }
     }
 
     private void applyDocument(
-            String remoteId,
-            JsonNode document,
-            @Nullable OpenAdrObject stored,
-            Map<String, JsonNode> programs,
-            TargetedReader reader) {
-        OpenAdrObject base = stored == null ? createBase(remoteId) : stored;
-        boolean isCancellation = base.getDocument().isEmpty()
-                ? Documents.isCancellation(document)
-                : Documents.isCancellation(document, base);
-        if (isCancellation && (stored != null || base.getLink().getEventIdsCount() > 0)) {
-            if (!base.getLink().getIsCancelled()) {
-                dispatcher.cancelEvent(createCaller(), base, /* isDeleted= */ false);
-            }
+            String remoteId, JsonNode document, @Nullable OpenAdrObject stored, Map<String, JsonNode> programs)
+            throws IOException {
+        long createdMillis = findTimeMillis(document, "createdDateTime").orElse(0L);
+        boolean isNew = stored == null || isIdReused(stored, createdMillis);
+        OpenAdrObject base = stored == null || isNew ? createBase(remoteId, createdMillis, stored != null) : stored;
+        boolean isCancellation = isNew ? Documents.isCancellation(document) : Documents.isCancellation(document, base);
+        if (isCancellation && (!isNew || base.getLink().getEventIdsCount() > 0)) {
+            events.cancelEvent(base, /* isDeleted= */ false);
             return;
         }
         if (isCancellation && !Documents.hasPositiveDuration(document)) {
@@ -176,34 +166,86 @@ final class EventPoller {
         }
         Messages.checkObjectId("id", remoteId);
         checkInput(!base.getLink().getIsCancelled(), "The event was cancelled, which is final");
-        Event event = Documents.parseDocument(document, Event.class);
-        if (base.getDocument().equals(Documents.formatDocument(event))) {
+        boolean isSameRevision =
+                findTimeMillis(document, "modificationDateTime").equals(Optional.of(base.getModifiedMillis()));
+        List<String> hiddenTargets = isNew ? List.of() : reader.findHiddenTargets(document, base, isSameRevision);
+        Event event = Documents.parsePolledDocument(
+                isNew ? document : TargetedReader.restoreTargets(document.deepCopy(), base, hiddenTargets),
+                Event.class);
+        boolean hasNewCreationTime = hasNewCreationTime(base, createdMillis);
+        if (base.getDocument().equals(Documents.formatDocument(event)) && !hasNewCreationTime) {
             checkOpenEndedBound(base.getLink(), event, programs);
             return;
         }
-        reader.checkTargetsComplete(event);
         Program program = getProgram(event, programs);
         long modifiedMillis = parseModificationTime(document, new StepPlanner(event, program, settings));
         checkInput(
-                stored == null || modifiedMillis >= stored.getModifiedMillis(),
+                isNew || modifiedMillis >= base.getModifiedMillis(),
                 "modificationDateTime is older than that of the applied revision");
-        if (stored != null || isUnfinished(base) || dispatcher.hasRemainingStep(event, program, modifiedMillis)) {
+        if (!isNew || events.isUnfinished(base) || dispatcher.hasRemainingStep(event, program, modifiedMillis)) {
             // Either the event was cancelled before its first poll, or its PT0S is the schema's default.
             checkInput(!isCancellation, Documents.NEW_EVENT_CANCEL_ERROR);
-            dispatcher.reviseEvent(createCaller(), base, event, program, modifiedMillis);
+            reader.checkTargetsComplete(event);
+            events.changeEvent(base, current -> {
+                OpenAdrObject.Builder updated = current.toBuilder();
+                updated.getOriginBuilder().setRemoteCreatedMillis(createdMillis);
+                if (hasNewCreationTime) {
+                    updated.getLinkBuilder().clearAnchorMillis();
+                }
+                dispatcher.reviseEvent(events.createCaller(), updated.build(), event, program, modifiedMillis);
+            });
+            if (!hiddenTargets.isEmpty()) {
+                LOG.warn(
+                        "eventID={} of server={} keeps targets={}, which are no longer granted and may be hidden",
+                        remoteId,
+                        serverName,
+                        hiddenTargets);
+            }
+        }
+    }
+
+    /**
+     * Returns whether the server has given the identifier of {@code stored} to a new event. While {@code stored} has
+     * steps left, the new event is taken as its amendment. An operator's cancel holds until the server's own.
+     */
+    private boolean isIdReused(OpenAdrObject stored, long createdMillis) {
+        EventLink link = stored.getLink();
+        boolean isCancelledByOperator = link.getIsCancelledByOperator()
+                || dispatcher
+                        .findActiveEvent(link)
+                        .filter(EventDispatcher::isCancelledByOperator)
+                        .isPresent();
+        return hasNewCreationTime(stored, createdMillis)
+                && (link.getIsCancelled() || (!isCancelledByOperator && !events.isUnfinished(stored)));
+    }
+
+    private static boolean hasNewCreationTime(OpenAdrObject stored, long createdMillis) {
+        long storedMillis = stored.getOrigin().getRemoteCreatedMillis();
+        return storedMillis != 0 && storedMillis < createdMillis;
+    }
+
+    /** Returns a time that only orders or identifies revisions, if {@code field} has a valid one. */
+    private static Optional<Long> findTimeMillis(JsonNode document, String field) {
+        String time = document.path(field).asText();
+        try {
+            return Optional.of(Times.parseTime(field, Times.isLocalTime(time) ? time + "Z" : time)
+                    .toEpochMilli());
+        } catch (InvalidInputException _) {
+            return Optional.empty();
         }
     }
 
     private Program getProgram(Event event, Map<String, JsonNode> programs) {
         JsonNode document = programs.get(event.programId());
         checkInput(document != null, "programID=" + event.programId() + " is none of program_names=" + programNames);
-        return Documents.parseDocument(requireNonNull(document), Program.class);
+        return Documents.parsePolledDocument(requireNonNull(document), Program.class);
     }
 
     /** Refuses the remainder of an open-ended event whose dispatch has ended. */
     private void checkOpenEndedBound(EventLink link, Event event, Map<String, JsonNode> programs) {
         checkInput(
-                StepPlanner.findStep(link.getStepsList(), replica.getEpochMillis())
+                link.getIsCancelledByOperator()
+                        || StepPlanner.findStep(link.getStepsList(), replica.getEpochMillis())
                                 .isPresent()
                         || !new StepPlanner(event, getProgram(event, programs), settings)
                                 .isOpenEnded(link.getAnchorMillis()),
@@ -224,7 +266,7 @@ final class EventPoller {
         String key = RegionViews.deriveId("openadr-refusal-", serverName + "/" + reason + document);
         try {
             store.commitRequest(
-                    new Caller(createCaller().principal(), key),
+                    new Caller(events.createCaller().principal(), key),
                     "refuse_event",
                     ImmutableMap.of("remote_id", Ascii.truncate(remoteId, 128, "..."), "reason", reason),
                     operation ->
@@ -236,22 +278,18 @@ final class EventPoller {
         }
     }
 
-    private OpenAdrObject createBase(String remoteId) {
-        String id = RegionViews.deriveId("oe-", serverName + "/" + remoteId);
+    private OpenAdrObject createBase(String remoteId, long createdMillis, boolean isIdReused) {
+        String reusedId = RegionViews.deriveId("oe-", serverName + "/" + remoteId + "/" + createdMillis);
+        String id = isIdReused || dispatcher.recoverLink(reusedId).getEventIdsCount() > 0
+                ? reusedId
+                : RegionViews.deriveId("oe-", serverName + "/" + remoteId);
         return store
-                .createBase(OpenAdrObject.Type.TYPE_EVENT, id, createCaller().principal())
+                .createBase(
+                        OpenAdrObject.Type.TYPE_EVENT, id, events.createCaller().principal())
                 .toBuilder()
                 .setLink(dispatcher.recoverLink(id))
                 .setOrigin(PolledOrigin.newBuilder().setServerName(serverName).setRemoteId(remoteId))
                 .build();
-    }
-
-    /** Returns whether a dispatch event of {@code stored} may still curtail a device. */
-    private boolean isUnfinished(OpenAdrObject stored) {
-        return !stored.getLink().getIsCancelled()
-                && replica.readState(state -> stored.getLink().getEventIdsList().stream()
-                        .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
-                        .anyMatch(event -> replica.getEpochMillis() < EventTable.getHardEndMillis(event)));
     }
 
     private void recordFailure(String remoteId, JsonNode document, RuntimeException cause) {
@@ -262,9 +300,5 @@ final class EventPoller {
                 Ascii.truncate(remoteId, 128, "..."),
                 serverName,
                 cause.getMessage());
-    }
-
-    private Caller createCaller() {
-        return ObjectStore.createCaller("openadr:" + serverName);
     }
 }

@@ -98,6 +98,8 @@ final class Messages {
         IntervalPeriod {
             start = start == null ? null : Times.normalizeTime("start", start);
             Times.checkDuration("duration", duration);
+            // The User Guide writes the default as P0S, which the schema forbids.
+            randomizeStart = "P0S".equals(randomizeStart) ? Times.ZERO_DURATION : randomizeStart;
             Times.checkDuration(
                     "randomizeStart", randomizeStart == null ? null : randomizeStart.replaceFirst("^-", ""));
         }

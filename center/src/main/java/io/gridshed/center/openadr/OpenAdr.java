@@ -23,7 +23,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -44,6 +47,9 @@ public final class OpenAdr implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final List<VtnClient> clients = new ArrayList<>();
     private final TaskRunner tasks;
+
+    /** The servers that this node has tried to poll since it became the leader. */
+    private final Set<String> polledServerNames = ConcurrentHashMap.newKeySet();
 
     private OpenAdr(
             NodeContext context,
@@ -97,20 +103,34 @@ public final class OpenAdr implements AutoCloseable {
             // Every center exports the metrics of the alert rules.
             Gauge.builder(REFUSED_EVENTS_METRIC, () -> 0).tag("server", "").register(context.metrics());
         }
-        settings.servers().forEach((name, server) -> {
-            var poller = new EventPoller(name, settings, createClient(server), replica, store, dispatcher);
-            var failureCount = requireNonNull(
-                    context.metrics().gauge(REFUSED_EVENTS_METRIC, Tags.of("server", name), new AtomicInteger()));
-            scheduleTask("poll", name, server.pollInterval(), () -> {
-                try {
-                    poller.pollEvents();
-                } finally {
-                    failureCount.set(poller.getFailureCount());
-                }
-            });
-            var sender = new ReportSender(name, createClient(server), store, resultReports);
-            scheduleTask("reports", name, server.pollInterval(), sender::sendReports);
+        settings.servers().forEach(this::startClient);
+    }
+
+    private void startClient(String name, ServerSettings server) {
+        var events = new PolledEvents(name, replica, store, dispatcher);
+        var poller = new EventPoller(events, settings, createClient(server));
+        var failureCount = requireNonNull(
+                context.metrics().gauge(REFUSED_EVENTS_METRIC, Tags.of("server", name), new AtomicInteger()));
+        var lastPollNanos = new AtomicLong(context.timeSource().getMonotonicNanos());
+        scheduleTask("poll", name, server.pollInterval(), () -> {
+            try {
+                poller.pollEvents();
+                lastPollNanos.set(context.timeSource().getMonotonicNanos());
+            } finally {
+                failureCount.set(poller.getFailureCount());
+                polledServerNames.add(name);
+            }
         });
+        VtnClient cancelClient = createClient(server);
+        scheduleTask("cancels", name, server.pollInterval(), () -> {
+            // A list that is slow, too long or defective must not hold up a cancel.
+            long elapsedNanos = context.timeSource().getMonotonicNanos() - lastPollNanos.get();
+            if (elapsedNanos > server.pollInterval().multipliedBy(2).toNanos()) {
+                events.pollCancels(cancelClient);
+            }
+        });
+        var sender = new ReportSender(name, createClient(server), store, resultReports);
+        scheduleTask("reports", name, server.pollInterval(), sender::sendReports);
     }
 
     private VtnClient createClient(ServerSettings server) {
@@ -127,9 +147,14 @@ public final class OpenAdr implements AutoCloseable {
                 dispatcher.applyCurrentStep(event);
             } catch (ProblemException e) {
                 if (!e.getProblem().hasType(ProblemType.REFUSED)) {
-                    throw e;
+                    failures.add("eventID=" + event.getId() + ": " + e.getMessage());
                 }
-                LOG.debug("A step of eventID={} was refused: {}", event.getId(), e.getMessage());
+                LOG.debug("A step of eventID={} failed: {}", event.getId(), e.getMessage());
+            }
+            // The server may have deleted the event while the center had no leader.
+            String serverName = event.getOrigin().getServerName();
+            if (settings.servers().containsKey(serverName) && !polledServerNames.contains(serverName)) {
+                continue;
             }
             try {
                 dispatcher.scheduleNextOccurrence(event);
@@ -138,7 +163,7 @@ public final class OpenAdr implements AutoCloseable {
             }
         }
         if (!failures.isEmpty()) {
-            throw new IOException("Cannot schedule the next occurrence of " + failures);
+            throw new IOException("Cannot apply the step or schedule the next occurrence of " + failures);
         }
     }
 
@@ -150,6 +175,7 @@ public final class OpenAdr implements AutoCloseable {
         var lastFailure = new AtomicReference<>("");
         TaskRunner.Task run = () -> {
             if (!replica.isLeader()) {
+                polledServerNames.clear();
                 return;
             }
             try {

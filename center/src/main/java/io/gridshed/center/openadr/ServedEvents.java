@@ -3,6 +3,7 @@ package io.gridshed.center.openadr;
 import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.center.openadr.Messages.Program;
@@ -12,18 +13,22 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The events that clients write to the center. Thread-safe. */
 final class ServedEvents {
     private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final Pattern DERIVED_ID = Pattern.compile("oe-[0-9a-f]{16}");
+    private static final String LOST_DOCUMENT = "{\"programID\":\"unknown\"}";
 
     private final CenterReplica replica;
     private final ObjectStore store;
@@ -64,9 +69,11 @@ final class ServedEvents {
 
     /** Amends or cancels. An unchanged document makes no revision, so repeating a request checks on its delivery. */
     OpenAdrObject replaceEvent(String principal, String eventId, JsonNode document) {
-        OpenAdrObject stored = store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
-                .orElseThrow(() -> createAbsenceProblem(eventId));
-        if (Documents.isCancellation(document, stored)) {
+        if (Documents.isCancellation(document)
+                || Documents.isCancellation(
+                        document,
+                        store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                                .orElseThrow(() -> createAbsenceProblem(eventId)))) {
             return cancelEvent(principal, eventId, /* isDeleted= */ false);
         }
         Event event = Documents.parseDocument(document, Event.class);
@@ -80,15 +87,16 @@ final class ServedEvents {
                 dispatcher.reviseEvent(ObjectStore.createCaller(principal), base, event, program, modifiedMillis);
             }
         });
-        if (dispatcher
-                .findActiveEvent(result.getLink())
-                .filter(EventDispatcher::isCancelledByOperator)
-                // A later request that replaces the dispatch event cancels it too.
-                .filter(active -> active.getEventId()
-                        .equals(store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
-                                .getLink()
-                                .getActiveEventId()))
-                .isPresent()) {
+        if (result.getLink().getIsCancelledByOperator()
+                || dispatcher
+                        .findActiveEvent(result.getLink())
+                        .filter(EventDispatcher::isCancelledByOperator)
+                        // A later request that replaces the dispatch event cancels it too.
+                        .filter(active -> active.getEventId()
+                                .equals(store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                                        .getLink()
+                                        .getActiveEventId()))
+                        .isPresent()) {
             throw ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
         }
         return result;
@@ -96,11 +104,30 @@ final class ServedEvents {
 
     /** Succeeds, also when repeated, only once the cancel is in effect in every region. */
     OpenAdrObject cancelEvent(String principal, String eventId, boolean isDeleted) {
+        cancelRecoveredEvent(principal, eventId);
         return changeEvent(eventId, base -> {
             if (!base.getLink().getIsCancelled() || (isDeleted && !base.getIsDeleted())) {
                 dispatcher.cancelEvent(ObjectStore.createCaller(principal), base, isDeleted);
             }
         });
+    }
+
+    /** Cancels an event of which a restored center has only the dispatch events, and stores its tombstone. */
+    private void cancelRecoveredEvent(String principal, String eventId) {
+        if (!DERIVED_ID.matcher(eventId).matches()
+                || replica.readCurrentState(
+                                state -> state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, eventId))
+                        .isPresent()) {
+            return;
+        }
+        EventLink link = dispatcher.recoverLink(eventId);
+        if (link.getEventIdsCount() > 0) {
+            OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_EVENT, eventId, principal).toBuilder()
+                    .setDocument(LOST_DOCUMENT)
+                    .setLink(link)
+                    .build();
+            dispatcher.cancelEvent(ObjectStore.createCaller(principal), base, /* isDeleted= */ true);
+        }
     }
 
     /** Returns the regions that have yet to confirm the newest state of a dispatch event of {@code event}. */
@@ -112,7 +139,8 @@ final class ServedEvents {
     Set<String> findRegions(OpenAdrObject event) {
         return new TreeSet<>(dispatcher
                 .findActiveEvent(event.getLink())
-                .map(active -> active.getSharesMap().keySet())
+                .map(active -> Maps.filterValues(active.getSharesMap(), share -> !EventTable.isClosed(share))
+                        .keySet())
                 .orElse(Set.of()));
     }
 
@@ -173,12 +201,22 @@ final class ServedEvents {
         return Documents.parseDocument(Documents.readStoredDocument(program), Program.class);
     }
 
-    private static Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
-        return event.getLink().getEventIdsList().stream()
+    /** A region that an extension reached too late is pending until it has the dispatch event for the rest. */
+    private Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
+        EventLink link = state.getOpenAdr()
+                .findObject(OpenAdrObject.Type.TYPE_EVENT, event.getId())
+                .orElse(event)
+                .getLink();
+        Set<String> regions = link.getEventIdsList().stream()
                 .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
                 .flatMap(record -> record.getSharesMap().entrySet().stream())
                 .filter(share -> EventTable.isUndelivered(share.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(TreeSet::new));
+        state.getEvents()
+                .findEvent(link.getActiveEventId())
+                .ifPresent(active ->
+                        regions.addAll(EventDispatcher.findLapsedRegions(link, active, replica.getEpochMillis())));
+        return regions;
     }
 }

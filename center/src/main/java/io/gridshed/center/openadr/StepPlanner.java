@@ -82,6 +82,13 @@ final class StepPlanner {
         return Times.isBeginningOfTime(getFirstStart());
     }
 
+    /** Returns the start of the first interval, whatever its value. The event must have a payload. */
+    long getStartMillis(long anchorMillis) {
+        return isAnchored()
+                ? anchorMillis
+                : Times.parseTime("start", getFirstStart()).toEpochMilli();
+    }
+
     /** Returns whether the event asks for a shed that never ends. */
     boolean isOpenEnded(long anchorMillis) {
         List<TargetStep> cycle = planIntervals(anchorMillis);
@@ -179,9 +186,7 @@ final class StepPlanner {
         if (!hasPayload()) {
             return List.of();
         }
-        long previousEndMillis = isAnchored()
-                ? anchorMillis
-                : Times.parseTime("start", getFirstStart()).toEpochMilli();
+        long previousEndMillis = getStartMillis(anchorMillis);
         checkStepCount(intervals.size());
         for (Interval interval : intervals) {
             IntervalPeriod period = requireNonNullElse(interval.intervalPeriod(), IntervalPeriod.EMPTY);

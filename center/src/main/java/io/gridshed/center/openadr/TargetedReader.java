@@ -4,7 +4,6 @@ import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
@@ -18,37 +17,50 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the programs and events of one poll with all their targets. A server returns only the targets that a query
- * names, and a hidden {@code feeder:X} would widen an event's scope, so the queries name every granted target.
- *
- * @param targets the configured targets, and those of the client's VEN and resource objects
- * @param areGrantsKnown false if the server forbids reading those objects
+ * Reads programs and events with all their targets. A server returns only the targets that a query names, and a hidden
+ * {@code feeder:X} would widen an event's scope, so the queries name every granted target. Not thread-safe.
  */
-record TargetedReader(VtnClient client, Set<String> targets, boolean areGrantsKnown) {
+final class TargetedReader {
     /** Keeps a request line of ASCII targets below the common limit of 8 KiB. */
     private static final int MAX_TARGETS_PER_QUERY = 20;
 
-    private static final Set<Integer> UNSUPPORTED_STATUS_CODES = Set.of(404, 405, 501);
+    private final VtnClient client;
+    private final List<String> ownTargets;
 
-    static TargetedReader createReader(VtnClient client, List<String> ownTargets) throws IOException {
-        Set<String> targets = new TreeSet<>(ownTargets);
-        boolean areGrantsKnown = true;
-        for (String path : List.of("/vens", "/resources")) {
-            try {
-                client.listObjects(path, ImmutableMultimap.of())
-                        .values()
-                        .forEach(object -> targets.addAll(getTargets(object)));
-            } catch (VtnClient.StatusException e) {
-                if (e.statusCode == 403) {
-                    areGrantsKnown = false;
-                } else if (!UNSUPPORTED_STATUS_CODES.contains(e.statusCode)) {
-                    throw e;
-                }
-            }
+    /** The configured targets and the last known grants. */
+    private final Set<String> targets = new TreeSet<>();
+
+    private Grants grants = Grants.NONE;
+
+    /** Why the grants of this poll cannot be relied on. */
+    private @Nullable IOException grantFailure;
+
+    private boolean areGrantsConfirmed;
+
+    TargetedReader(VtnClient client, List<String> ownTargets) {
+        this.client = client;
+        this.ownTargets = ownTargets;
+    }
+
+    /** Reads the grants for the queries that follow. A failure holds up only the changes of events with targets. */
+    void startPoll() {
+        areGrantsConfirmed = false;
+        grantFailure = null;
+        try {
+            grants = Grants.fetchGrants(client, grants);
+        } catch (IOException e) {
+            grantFailure = e;
         }
-        return new TargetedReader(client, targets, areGrantsKnown);
+        targets.clear();
+        targets.addAll(ownTargets);
+        targets.addAll(grants.targets());
+    }
+
+    Optional<IOException> findGrantFailure() {
+        return Optional.ofNullable(grantFailure);
     }
 
     /** Lists objects with and without targets. One that changes between two queries is left to the next poll. */
@@ -69,12 +81,56 @@ record TargetedReader(VtnClient client, Set<String> targets, boolean areGrantsKn
                 .map(event -> storedTargets.containsAll(getTargets(event)) ? setTargets(event, storedTargets) : event);
     }
 
-    /** Refuses an event of which the server may have hidden a target. */
-    void checkTargetsComplete(Event event) {
+    /**
+     * Refuses an event of which the server may have hidden a target.
+     *
+     * @throws IOException unless the grants are the same after the queries as before them
+     */
+    void checkTargetsComplete(Event event) throws IOException {
+        if (event.targets() == null || event.targets().isEmpty()) {
+            return;
+        }
+        if (grantFailure == null && !areGrantsConfirmed) {
+            try {
+                areGrantsConfirmed = Grants.fetchGrants(client, grants).equals(grants);
+                if (!areGrantsConfirmed) {
+                    grantFailure = new IOException("The granted targets changed during the poll");
+                }
+            } catch (IOException e) {
+                grantFailure = e;
+            }
+        }
+        if (grantFailure != null) {
+            throw grantFailure;
+        }
         checkInput(
-                areGrantsKnown || event.targets() == null || event.targets().isEmpty(),
+                !grants.isForbidden(),
                 "The event may have hidden targets, because GET /vens or GET /resources returned status=403;"
                         + " obtain read access to both");
+    }
+
+    /**
+     * Returns the narrowing targets of {@code stored} that the server may have hidden in {@code document}, because they
+     * are not granted now, and without which the scope would be wider.
+     *
+     * @param isSameRevision false only if the server has changed the event since it was stored
+     */
+    List<String> findHiddenTargets(JsonNode document, OpenAdrObject stored, boolean isSameRevision) {
+        List<String> visibleTargets = getTargets(document);
+        if (visibleTargets.isEmpty() || (!isSameRevision && grants.listedPaths().isEmpty())) {
+            return List.of();
+        }
+        return getTargets(Documents.readStoredDocument(stored)).stream()
+                .filter(target -> !targets.contains(target) && Targets.isWiderWithout(target, visibleTargets))
+                .toList();
+    }
+
+    /** Returns {@code document} with {@code hiddenTargets}, in the order of {@code stored} if it has the same ones. */
+    static JsonNode restoreTargets(JsonNode document, OpenAdrObject stored, List<String> hiddenTargets) {
+        Set<String> union = new LinkedHashSet<>(getTargets(document));
+        union.addAll(hiddenTargets);
+        List<String> storedTargets = getTargets(Documents.readStoredDocument(stored));
+        return setTargets(document, union.equals(Set.copyOf(storedTargets)) ? storedTargets : union);
     }
 
     private Map<String, JsonNode> mergeQueries(String path, Multimap<String, String> filters) throws IOException {
@@ -89,12 +145,15 @@ record TargetedReader(VtnClient client, Set<String> targets, boolean areGrantsKn
     }
 
     private static JsonNode mergeTargets(JsonNode earlier, JsonNode later) {
+        if (!earlier.path("modificationDateTime").equals(later.path("modificationDateTime"))) {
+            return later;
+        }
         Set<String> union = new LinkedHashSet<>(getTargets(earlier));
         union.addAll(getTargets(later));
         return setTargets(later, union);
     }
 
-    private static List<String> getTargets(JsonNode object) {
+    static List<String> getTargets(JsonNode object) {
         return object.path("targets")
                 .valueStream()
                 .filter(JsonNode::isTextual)

@@ -40,6 +40,13 @@ final class Targets {
                 narrowValues(targets, "device_type:", Targets::parseDeviceType, programScope.deviceTypes()));
     }
 
+    /** Returns whether {@code target} narrows a scope by a kind that none of {@code otherTargets} has. */
+    static boolean isWiderWithout(String target, List<String> otherTargets) {
+        return PREFIXES.stream()
+                .anyMatch(prefix -> target.startsWith(prefix)
+                        && otherTargets.stream().noneMatch(other -> other.startsWith(prefix)));
+    }
+
     private static <T> @Nullable List<T> narrowValues(
             List<String> targets, String prefix, Function<String, T> parseValue, @Nullable List<T> allowedValues) {
         List<T> values = targets.stream()

@@ -33,6 +33,9 @@ final class Times {
 
     private static final Pattern LOCAL_TIME = Pattern.compile("[\\d-]{10}[T ][\\d:.]+");
 
+    /** In the year 319,000, so far beyond {@code P9999Y} that it means the same. No sum of durations overflows. */
+    private static final long MAX_END_MILLIS = 10_000_000_000_000_000L;
+
     private Times() {}
 
     static boolean isBeginningOfTime(@Nullable String time) {
@@ -96,7 +99,7 @@ final class Times {
         if (parts.group("time") != null) {
             end = end.plus(Duration.parse("P" + parts.group("time")));
         }
-        return end.toInstant().toEpochMilli();
+        return Math.min(end.toInstant().toEpochMilli(), MAX_END_MILLIS);
     }
 
     private static Matcher matchDuration(String field, String duration) {

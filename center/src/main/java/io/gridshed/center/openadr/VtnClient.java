@@ -19,7 +19,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,13 +29,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Calls one outside OpenADR server (VTN). Every failure is an {@link IOException}. Not thread-safe. */
 final class VtnClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_RESPONSE_BYTES = 32 << 20;
-    private static final int MAX_OBJECT_COUNT = 10_000;
+    private static final long MAX_LIST_LENGTH = 64 << 20;
+
+    /** A client may lack access to these, so their status 403 is no sign of an expired token. */
+    static final List<String> GRANT_PATHS = List.of("/vens", "/resources");
+
     private static final Set<Integer> REJECTION_STATUS_CODES = Set.of(400, 404, 409, 422);
 
     private final ServerSettings settings;
@@ -64,45 +71,74 @@ final class VtnClient implements AutoCloseable {
         http = builder.build();
     }
 
-    /**
-     * Returns every page of a list by identifier. An object can be missing if the list changes between two pages. A
-     * server's pages may be shorter than {@code limit}, so only a page without a new object ends the list.
-     */
+    /** Returns every page of a list by identifier. An object can be missing if the list changes between two pages. */
     Map<String, JsonNode> listObjects(String path, Multimap<String, String> filters) throws IOException {
         Map<String, JsonNode> objects = new LinkedHashMap<>();
+        scanObjects(path, filters, object -> objects.put(object.path("id").asText(), object));
+        return objects;
+    }
+
+    /** A server's pages may be shorter than {@code limit}, so only a page without a new object ends the list. */
+    void scanObjects(String path, Multimap<String, String> filters, Consumer<JsonNode> consumer) throws IOException {
+        Set<String> ids = new HashSet<>();
         int skipCount = 0;
-        while (skipCount <= MAX_OBJECT_COUNT) {
-            Multimap<String, String> query = LinkedHashMultimap.create(filters);
-            query.put("skip", Integer.toString(skipCount));
-            query.put("limit", Integer.toString(Documents.PAGE_SIZE));
-            JsonNode page = parseResponse(sendAuthorized(createRequest(path + "?" + Forms.formatForm(query))));
-            if (!page.isArray()) {
-                throw new IOException("GET " + path + " returned no JSON array");
+        long listLength = 0;
+        while (listLength <= MAX_LIST_LENGTH) {
+            HttpResponse<String> response = requestPage(path, filters, skipCount, Documents.PAGE_SIZE);
+            JsonNode page = parsePage(path, response);
+            int previousCount = ids.size();
+            for (JsonNode object : page) {
+                ids.add(object.path("id").asText());
+                consumer.accept(object);
             }
-            int previousCount = objects.size();
-            page.forEach(object -> objects.put(object.path("id").asText(), object));
-            if (objects.size() == previousCount) {
+            if (ids.size() == previousCount) {
                 if (page.size() >= Documents.PAGE_SIZE) {
                     throw new IOException("GET %s repeated a full page at skip=%d".formatted(path, skipCount));
                 }
-                return objects;
+                return;
             }
             skipCount += page.size();
+            listLength += response.body().length();
         }
-        throw new IOException("GET %s lists more than %d objects".formatted(path, MAX_OBJECT_COUNT));
+        throw new IOException("GET %s lists more than %d characters".formatted(path, MAX_LIST_LENGTH));
+    }
+
+    /** Fails unless the server itself answers. A proxy without its backend may answer any request with 404. */
+    void checkAvailability() throws IOException {
+        parsePage("/programs", requestPage("/programs", LinkedHashMultimap.create(), 0, 1));
+    }
+
+    private HttpResponse<String> requestPage(String path, Multimap<String, String> filters, int skipCount, int limit)
+            throws IOException {
+        Multimap<String, String> query = LinkedHashMultimap.create(filters);
+        query.put("skip", Integer.toString(skipCount));
+        query.put("limit", Integer.toString(limit));
+        return sendAuthorized(
+                createRequest(path + "?" + Forms.formatForm(query)), /* mayBeForbidden= */ GRANT_PATHS.contains(path));
+    }
+
+    private static JsonNode parsePage(String path, HttpResponse<String> response) throws IOException {
+        JsonNode page = parseResponse(response);
+        if (!page.isArray()) {
+            throw new IOException("GET " + path + " returned no JSON array");
+        }
+        return page;
     }
 
     /** Returns nothing only if the server answers 404. */
     Optional<JsonNode> fetchEvent(String eventId) throws IOException {
-        HttpResponse<String> response = sendAuthorized(createRequest("/events/" + eventId));
+        HttpResponse<String> response =
+                sendAuthorized(createRequest("/events/" + eventId), /* mayBeForbidden= */ false);
         return response.statusCode() == 404 ? Optional.empty() : Optional.of(parseResponse(response));
     }
 
     /** Returns the server's answer if it rejects the report in a way that a repetition would not change. */
     Optional<String> postReport(String document) throws IOException {
-        HttpResponse<String> response = sendAuthorized(createRequest("/reports")
-                .header("Content-Type", MediaTypes.JSON)
-                .POST(HttpRequest.BodyPublishers.ofString(document)));
+        HttpResponse<String> response = sendAuthorized(
+                createRequest("/reports")
+                        .header("Content-Type", MediaTypes.JSON)
+                        .POST(HttpRequest.BodyPublishers.ofString(document)),
+                /* mayBeForbidden= */ false);
         if (REJECTION_STATUS_CODES.contains(response.statusCode())) {
             return Optional.of(describeResponse(response));
         }
@@ -124,10 +160,11 @@ final class VtnClient implements AutoCloseable {
     }
 
     /** Keeps an access token until the server refuses it. */
-    private HttpResponse<String> sendAuthorized(HttpRequest.Builder request) throws IOException {
+    private HttpResponse<String> sendAuthorized(HttpRequest.Builder request, boolean mayBeForbidden)
+            throws IOException {
         if (accessToken != null) {
             HttpResponse<String> response = sendRequest(request.setHeader("Authorization", "Bearer " + accessToken));
-            if (response.statusCode() != 401 && response.statusCode() != 403) {
+            if (response.statusCode() != 401 && (response.statusCode() != 403 || mayBeForbidden)) {
                 return response;
             }
         }

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** An outside server with one program, {@code p1}, whose answers a test controls. */
 final class MockVtn implements Closeable {
@@ -42,6 +44,14 @@ final class MockVtn implements Closeable {
     final List<String> grantedTargets = new CopyOnWriteArrayList<>();
 
     volatile String tokenUrl;
+
+    /** Receives the method and path of each request before it is answered. */
+    volatile Consumer<String> beforeRequest = _ -> {};
+
+    volatile Object program = Map.of("id", "p1", "programName", "emergency");
+
+    /** The client's resources besides the first, which have no targets. */
+    volatile int extraResourceCount;
 
     private final HttpsServer server;
 
@@ -71,6 +81,7 @@ final class MockVtn implements Closeable {
         try (exchange) {
             String operation =
                     exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+            beforeRequest.accept(operation);
             if (!operation.contains("/auth/")
                     && !("Bearer " + accessToken)
                             .equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
@@ -89,9 +100,9 @@ final class MockVtn implements Closeable {
         return switch (operation) {
             case "GET /auth/server" -> Map.of("tokenURL", tokenUrl);
             case "POST /auth/token" -> Map.of("access_token", accessToken, "token_type", "Bearer");
-            case "GET /programs" -> List.of(Map.of("id", "p1", "programName", "emergency"));
+            case "GET /programs" -> List.of(program);
             case "GET /vens" -> List.of(Map.of("id", "v1", "targets", List.of("utility")));
-            case "GET /resources" -> List.of(Map.of("id", "r1", "targets", grantedTargets));
+            case "GET /resources" -> listResources(exchange.getRequestURI().getQuery());
             case "GET /events" -> listEvents(exchange.getRequestURI().getQuery());
             case "GET /reports" -> reports;
             case "POST /reports" -> {
@@ -105,6 +116,14 @@ final class MockVtn implements Closeable {
                 yield event == null ? null : hideTargets(event, List.of());
             }
         };
+    }
+
+    private List<Map<String, Object>> listResources(String query) {
+        return IntStream.rangeClosed(Integer.parseInt(getValues(query, "skip").getFirst()), extraResourceCount)
+                .limit(1000)
+                .mapToObj(index ->
+                        Map.<String, Object>of("id", "r" + index, "targets", index == 0 ? grantedTargets : List.of()))
+                .toList();
     }
 
     private List<JsonNode> listEvents(String query) {

@@ -22,11 +22,16 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PollingTest {
     private static final String EVENT_ID = RegionViews.deriveId("oe-", "iso/e1");
@@ -236,6 +241,186 @@ class PollingTest {
         waitUntil().until(() -> getRefusedCount(center) == 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void followsAChangeAlthoughAStepBeginsDuringEveryPoll(boolean isDeleted) throws IOException {
+        double[] kilowatts =
+                IntStream.range(0, 40).mapToDouble(index -> 100 + index).toArray();
+        server.putEvent("e1", START, createEventDocument("p1", START, kilowatts));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        var stepCount = new AtomicInteger();
+
+        server.beforeRequest = operation -> {
+            if (!operation.equals("GET /vens") || stepCount.get() == 10) {
+                return;
+            }
+            long watts = center.region.events.get(EVENT_ID).getTargetWatts();
+            if (center.region.events.size() == 1
+                    && !center.region.events.get(EVENT_ID).getIsCancelled()) {
+                center.advanceMinutes(10);
+                center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() > watts || spec.getIsCancelled());
+                stepCount.incrementAndGet();
+            }
+            if (isDeleted) {
+                server.events.clear();
+            } else {
+                server.putEvent(
+                        "e1",
+                        START.plusSeconds(1),
+                        createEventDocument("p1", START, kilowatts).put("priority", 1));
+            }
+        };
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+        assertThat(stepCount.get()).isLessThan(10);
+    }
+
+    @Test
+    void cancelsADeletedEventWhoseNextOccurrenceIsNotScheduledYet() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500, 0, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.region.isSheddingQuotes = true;
+        center.advanceMinutes(15);
+
+        server.events.clear();
+        center.awaitRun("poll", "success");
+        center.region.isSheddingQuotes = false;
+        center.advanceMinutes(6);
+        center.awaitRun("steps", "success");
+
+        assertThat(center.region.events).containsOnlyKeys(EVENT_ID);
+    }
+
+    @Test
+    void followsACancelWhileThePollFails() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        server.beforeRequest = operation -> server.failingPrefix = operation.equals("GET /events") ? operation : "none";
+        center.awaitRun("poll", "failure");
+
+        server.events.clear();
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @Test
+    void readsAListOfMoreThanTenThousandResources() throws IOException {
+        server.extraResourceCount = 12_000;
+        server.putEvent("e1", START, createTargetedDocument("utility"));
+
+        startCenter(server.getBaseUrl()).awaitEvent(EVENT_ID, _ -> true);
+    }
+
+    @Test
+    void dispatchesAnEventBehindOneWhoseDurationsOverflow() throws IOException {
+        ObjectNode endless = createEventDocument("p1", START, new double[700]);
+        endless.withObject("/intervalPeriod").put("duration", "P99999Y999999M9999999WT999999999H");
+        server.putEvent("a1", START, endless);
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.awaitRun("poll", "success");
+    }
+
+    @Test
+    void followsACancelThatOmitsTheDefaultDuration() throws IOException {
+        ObjectNode document = createEventDocument("p1", START, 500);
+        server.putEvent("e1", START, document.deepCopy());
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        document.putObject("intervalPeriod").put("start", "0001-01-01T00:00:00Z");
+        server.putEvent("e1", START.plusSeconds(1), document);
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheScopeWhenAGrantIsUnreadableOrRevoked(boolean isRevoked) throws IOException {
+        server.grantedTargets.add("device_type:battery");
+        server.putEvent("e1", START, createTargetedDocument("utility", "device_type:battery"));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        var requestCount = new AtomicInteger();
+        server.beforeRequest = operation -> requestCount.addAndGet(operation.equals("GET /vens") ? 1 : 0);
+
+        if (isRevoked) {
+            server.grantedTargets.clear();
+        } else {
+            server.grantStatus = 404;
+        }
+        waitUntil().until(() -> requestCount.get() > 8);
+        server.grantStatus = 200;
+        ObjectNode amended = createTargetedDocument("utility", "device_type:battery");
+        amended.withObject("/intervalPeriod").put("duration", "PT1H");
+        server.putEvent("e1", START.plusSeconds(1), amended);
+
+        waitUntil()
+                .until(() -> center.region.events.values().stream()
+                        .anyMatch(spec ->
+                                spec.getEndMillis() == START.plusSeconds(3600).toEpochMilli()));
+        assertThat(center.region.events).containsOnlyKeys(EVENT_ID);
+    }
+
+    @Test
+    void keepsTheScopeOfAnEventWhoseTargetIsGrantedDuringThePoll() throws IOException {
+        var isGranted = new AtomicBoolean();
+        server.beforeRequest = operation -> {
+            if (operation.equals("GET /programs") && !isGranted.getAndSet(true)) {
+                server.grantedTargets.add("device_type:battery");
+                server.putEvent("e1", START, createTargetedDocument("utility", "device_type:battery"));
+            }
+        };
+        TestCenter center = startCenter(server.getBaseUrl());
+
+        assertThat(center.awaitEvent(EVENT_ID, _ -> true).getScope().getDeviceTypesList())
+                .containsExactly(DeviceType.BATTERY.ordinal());
+    }
+
+    @Test
+    void keepsItsTokenWhileTheGrantsAreForbidden() throws IOException {
+        var tokenCount = new AtomicInteger();
+        server.grantStatus = 403;
+        server.beforeRequest = operation -> tokenCount.addAndGet(operation.equals("POST /auth/token") ? 1 : 0);
+
+        startCenter(server.getBaseUrl()).awaitRun("poll", "success");
+
+        assertThat(tokenCount).hasValue(1);
+    }
+
+    @Test
+    void dispatchesANewEventThatHasTheIdentifierOfAnEndedOne() throws IOException {
+        server.putEvent(
+                "e1", START, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", START.toString()));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.advanceMinutes(60);
+
+        Instant created = START.plusSeconds(3600);
+        server.putEvent(
+                "e1", created, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", created.toString()));
+
+        waitUntil().until(() -> center.region.events.size() == 2);
+        center.awaitRun("poll", "success");
+        assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_create_event");
+    }
+
+    @Test
+    void ignoresAnInvalidFieldThatHasNoEffect() throws IOException {
+        server.program = Map.of(
+                "id", "p1", "programName", "emergency", "programDescriptions", List.of(Map.of("URL", "example.com")));
+        ObjectNode document = createEventDocument("p1", START, 500);
+        document.withObject("/intervalPeriod").put("randomizeStart", "P0S");
+        server.putEvent("e1", START, document);
+
+        startCenter(server.getBaseUrl()).awaitEvent(EVENT_ID, _ -> true);
+    }
+
     private static ObjectNode createTargetedDocument(String... targets) {
         return createEventDocument("p1", START, 500).set("targets", Documents.MAPPER.valueToTree(targets));
     }
@@ -249,8 +434,12 @@ class PollingTest {
     }
 
     private TestCenter startCenter(String url) throws IOException {
-        ClusterSecrets secrets = upstream.context.secrets();
-        return closer.register(new TestCenter(directory.resolve("center"), """
+        return closer.register(
+                new TestCenter(directory.resolve("center"), formatSettings(url, upstream.context.secrets())));
+    }
+
+    static String formatSettings(String url, ClusterSecrets secrets) {
+        return """
                 targets: [utility]
                 servers:
                   iso:
@@ -260,8 +449,7 @@ class PollingTest {
                     ca_file: %s
                     program_names: [emergency]
                     poll_interval: PT0.1S
-                """.formatted(
-                        url, secrets.getAdministratorTokenFile(), secrets.getAuthorityCertificateFile())));
+                """.formatted(url, secrets.getAdministratorTokenFile(), secrets.getAuthorityCertificateFile());
     }
 
     private static List<String> listActions(TestCenter center) {

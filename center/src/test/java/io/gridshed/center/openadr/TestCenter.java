@@ -62,12 +62,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.awaitility.core.ConditionFactory;
 
-/** A center with its HTTPS server, on an in-memory log and a manual wall clock, and one scripted region of 1 MW. */
+/** A center with its HTTPS server, on an in-memory log and a manual wall clock, and scripted regions of 1 MW. */
 final class TestCenter implements Closeable {
     static final Instant START = Instant.parse("2030-07-01T12:00:00Z");
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     final ScriptedRegion region = new ScriptedRegion();
+
+    /** Is in the cluster only if it has two regions. */
+    final ScriptedRegion secondRegion = new ScriptedRegion();
+
     final ClusterDirectory directory;
     final NodeContext context;
     CenterServices services;
@@ -76,6 +80,7 @@ final class TestCenter implements Closeable {
     private final Map<String, List<ResultVersion>> versionsByEventId = new ConcurrentHashMap<>();
     private final Closer closer = Closer.create();
     private final HttpClient http;
+    private final List<String> regionNames;
     private Closer leader;
     private InMemoryLog log;
 
@@ -92,13 +97,22 @@ final class TestCenter implements Closeable {
 
     /** @param settingsYaml the section {@code settings.openadr} */
     TestCenter(Path dataDirectory, String settingsYaml) throws IOException {
+        this(dataDirectory, settingsYaml, 1);
+    }
+
+    TestCenter(Path dataDirectory, String settingsYaml, int regionCount) throws IOException {
+        regionNames = List.of("north", "south").subList(0, regionCount);
         directory = ClusterDirectory.locateCluster(dataDirectory);
-        ClusterConfig config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300)
+        ClusterConfig config = new ClusterLayout(regionNames, ZoneOffset.UTC, 1, 1, 0, 300)
                 .createConfigOnFreePorts()
                 .withSettings("openadr", Mappers.YAML.readTree(settingsYaml));
         ClusterInitializer.initializeCluster(directory, config);
         closer.register(
                 RpcServer.startServer(config.getNode("north-1"), directory.getSecrets(), List.of(region))::close);
+        if (regionCount == 2) {
+            closer.register(RpcServer.startServer(
+                    config.getNode("south-1"), directory.getSecrets(), List.of(secondRegion))::close);
+        }
         NodeContext opened = NodeContext.openContext(directory, "center-1");
         closer.register(opened::close);
         TimeSource clock = new TimeSource() {
@@ -278,7 +292,7 @@ final class TestCenter implements Closeable {
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
         leader = Closer.create();
-        var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), List.of("north"));
+        var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
         var links = new RegionLinks(context, TIMEOUT);
         leader.register(
                 Reconciler.startReconciler(context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);

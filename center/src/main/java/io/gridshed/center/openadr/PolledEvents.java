@@ -1,0 +1,108 @@
+package io.gridshed.center.openadr;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.service.Caller;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.EventLink;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The stored events of one outside server. Thread-safe. */
+record PolledEvents(String serverName, CenterReplica replica, ObjectStore store, EventDispatcher dispatcher) {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    /** Returns the newest event of each remote identifier, after a barrier. */
+    Map<String, OpenAdrObject> listEvents() {
+        Map<String, OpenAdrObject> events = new LinkedHashMap<>();
+        store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
+                .filter(event -> event.getOrigin().getServerName().equals(serverName))
+                .forEach(event -> events.put(event.getOrigin().getRemoteId(), event));
+        return events;
+    }
+
+    /** Returns whether {@code stored} may still curtail a device, by a dispatch event or by a step that has none yet. */
+    boolean isUnfinished(OpenAdrObject stored) {
+        EventLink link = stored.getLink();
+        long nowMillis = replica.getEpochMillis();
+        return !link.getIsCancelled()
+                && (StepPlanner.findStep(link.getStepsList(), nowMillis).isPresent()
+                        || replica.readState(state -> link.getEventIdsList().stream()
+                                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
+                                .anyMatch(event -> nowMillis < EventTable.getHardEndMillis(event))));
+    }
+
+    /**
+     * Runs {@code change} on the present state of {@code base}, again if a step came between. Does nothing if the event
+     * has another revision by now. That fences a deposed leader, which read {@code base} before it fetched a document.
+     */
+    void changeEvent(OpenAdrObject base, Consumer<OpenAdrObject> change) {
+        for (int attemptNumber = 1; ; attemptNumber++) {
+            OpenAdrObject current = readCurrentEvent(base);
+            if (current.getLink().getRevision() != base.getLink().getRevision()) {
+                return;
+            }
+            try {
+                change.accept(current);
+                return;
+            } catch (ProblemException e) {
+                if (!e.getProblem().hasType(ProblemType.REFUSED)
+                        || attemptNumber == MAX_ATTEMPT_COUNT
+                        || readCurrentEvent(base).equals(current)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    void cancelEvent(OpenAdrObject base, boolean isDeleted) {
+        if (!base.getLink().getIsCancelled()) {
+            changeEvent(base, current -> dispatcher.cancelEvent(createCaller(), current, isDeleted));
+        }
+    }
+
+    /** Asks for each unfinished event by its identifier and follows its cancel, whatever the state of the lists is. */
+    void pollCancels(VtnClient client) throws IOException {
+        IOException failure = null;
+        for (OpenAdrObject stored : listEvents().values()) {
+            try {
+                if (isUnfinished(stored)) {
+                    pollCancel(client, stored);
+                }
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    Caller createCaller() {
+        return ObjectStore.createCaller("openadr:" + serverName);
+    }
+
+    private void pollCancel(VtnClient client, OpenAdrObject stored) throws IOException {
+        String remoteId = stored.getOrigin().getRemoteId();
+        Optional<JsonNode> document = client.fetchEvent(remoteId);
+        if (document.isEmpty()) {
+            client.checkAvailability();
+            document = client.fetchEvent(remoteId);
+        }
+        if (document.map(Documents::isCancellation).orElse(true)) {
+            cancelEvent(stored, /* isDeleted= */ document.isEmpty());
+        }
+    }
+
+    private OpenAdrObject readCurrentEvent(OpenAdrObject base) {
+        return replica.readCurrentState(
+                        state -> state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, base.getId()))
+                .orElse(base);
+    }
+}

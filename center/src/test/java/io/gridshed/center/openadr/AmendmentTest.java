@@ -1,0 +1,159 @@
+package io.gridshed.center.openadr;
+
+import static io.gridshed.center.openadr.TestCenter.START;
+import static io.gridshed.center.openadr.TestCenter.createEventDocument;
+import static io.gridshed.center.openadr.TestCenter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.center.openadr.TestCenter.Response;
+import io.gridshed.core.region.proto.EventSpec;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of a served event by the grid operator and by an operator, in two regions. */
+class AmendmentTest {
+    private TestCenter center;
+    private String programId;
+
+    @BeforeEach
+    void startCenter(@TempDir Path directory) throws IOException {
+        center = new TestCenter(directory, "client_name: gridshed", 2);
+        programId = center.createProgram("emergency");
+    }
+
+    @AfterEach
+    void stopCenter() throws IOException {
+        center.close();
+    }
+
+    @Test
+    void acceptsAPostponementOfAnEventThatHoldsTheCapacity() {
+        String eventId = createEvent(createDocument(1500));
+        setCapacityWatts(250_000);
+
+        assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(600), 1600))
+                        .status())
+                .isEqualTo(200);
+        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isZero();
+    }
+
+    @Test
+    void guardsOnlyAnIncreaseAfterAGap() {
+        String eventId = createEvent(createDocument(100, 0, 1500));
+        setCapacityWatts(10_000);
+        center.advanceMinutes(20);
+        center.awaitEvent(eventId + "-2", _ -> true);
+
+        assertThat(replaceEvent(eventId, createDocument(100, 0, 1400)).status()).isEqualTo(200);
+        assertThat(replaceEvent(eventId, createDocument(100, 0, 1450)).status()).isEqualTo(409);
+    }
+
+    @Test
+    void keepsTheShareOfACutOffRegionInAReplacement() {
+        String eventId = createEvent(createDocument(500));
+        center.secondRegion.setCutOff(true);
+        JsonNode amended = createDocument(500).put("priority", 40);
+
+        assertThat(center.sendRequest("PUT", "/events/" + eventId, amended).status())
+                .isEqualTo(503);
+        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+                .isEqualTo(250_000);
+
+        center.secondRegion.setCutOff(false);
+        assertThat(replaceEvent(eventId, amended).getHeader("Gridshed-Regions")).isEqualTo("north,south");
+        assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
+                .isEqualTo(250_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dispatchesTheRestOfAnExtensionThatArrivedAfterTheEnd(boolean isEveryRegionCutOff) {
+        String eventId = createEvent(createDocument(500));
+        center.region.isReachable = false;
+        center.secondRegion.isReachable = !isEveryRegionCutOff;
+        JsonNode extended = createDocument(500, 500, 500);
+        assertThat(center.sendRequest("PUT", "/events/" + eventId, extended).status())
+                .isEqualTo(503);
+
+        center.advanceMinutes(12);
+        center.region.endedEventIds.add(eventId);
+        if (isEveryRegionCutOff) {
+            center.secondRegion.endedEventIds.add(eventId);
+        }
+        center.secondRegion.isReachable = true;
+        center.region.isReachable = true;
+
+        assertThat(replaceEvent(eventId, extended).status()).isEqualTo(200);
+        assertThat(center.region.events).containsKey(eventId + "-2");
+        EventSpec rest = center.region.events.get(eventId + "-2");
+        assertThat(rest.getEndMillis()).isEqualTo(START.plusSeconds(1800).toEpochMilli());
+        assertThat(rest.getTargetWatts()).isEqualTo(250_000);
+        assertThat(isEveryRegionCutOff
+                        || center.secondRegion.events.get(eventId).getIsCancelled())
+                .isTrue();
+    }
+
+    @Test
+    void restoresGraduallyWhenThePresentStepBecomesZero() {
+        String eventId = createEvent(createDocument(500, 500));
+
+        replaceEvent(eventId, createDocument(0, 500));
+
+        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isEqualTo(120_000);
+    }
+
+    @Test
+    void keepsTheOpenEndedBoundThroughAReplacement() {
+        ObjectNode document = createDocument(500).put("duration", "P9999Y");
+        String eventId = createEvent(document);
+        center.advanceMinutes(60);
+
+        replaceEvent(eventId, document.put("priority", 40));
+        replaceEvent(eventId, document.put("eventName", "renamed"));
+
+        assertThat(center.region.events.get(eventId + "-2").getEndMillis())
+                .isEqualTo(START.plusSeconds(8 * 3600).toEpochMilli());
+    }
+
+    @Test
+    void cancelsAnEventThatWasRecoveredWithoutItsDocument() {
+        String eventId = "oe-0123456789abcdef";
+        center.createRecoveredEvent(eventId);
+
+        assertThat(center.sendUntilDelivered("DELETE", "/events/" + eventId, "").status())
+                .isEqualTo(200);
+
+        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        assertThat(center.sendGet("/events/" + eventId).status()).isEqualTo(404);
+    }
+
+    private void setCapacityWatts(double watts) {
+        center.region.capacityWatts = watts;
+        center.secondRegion.capacityWatts = watts;
+    }
+
+    private ObjectNode createDocument(double... kilowatts) {
+        return createEventDocument(programId, START, kilowatts);
+    }
+
+    private String createEvent(JsonNode document) {
+        String eventId = center.sendRequest("POST", "/events", document).getId();
+        waitUntil()
+                .until(() -> center.sendGet("/events/" + eventId)
+                        .getHeader("Gridshed-Outcome")
+                        .equals("acknowledged"));
+        return eventId;
+    }
+
+    private Response replaceEvent(String eventId, JsonNode document) {
+        return center.sendUntilDelivered("PUT", "/events/" + eventId, document);
+    }
+}
