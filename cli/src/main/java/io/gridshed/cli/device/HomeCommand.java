@@ -38,6 +38,13 @@ public final class HomeCommand {
                             home.devices().stream().map(DeviceDetails::region).toList());
             TextTable fields = TextTable.ofFields().addField("Home", home.homeId());
             ShowCommand.addExemptions(fields, home.exemptions());
+            fields.addField(
+                    "Opted out at home",
+                    home.devices().stream()
+                            .filter(device ->
+                                    device.live() != null && device.live().isOptedOutLocally())
+                            .map(DeviceDetails::deviceId)
+                            .toList());
             fields.printTable(out, times);
             out.println();
             var table = new TextTable(List.of("DEVICE", "TYPE", "REGION", "STATE", "EVENT", "UNTIL", "ACTION"));
@@ -48,7 +55,7 @@ public final class HomeCommand {
                         device.deviceId(),
                         device.deviceType(),
                         device.region(),
-                        live == null ? "unknown" : ShowCommand.describeState(live),
+                        ShowCommand.describeState(device),
                         curtailment == null ? null : curtailment.eventId(),
                         curtailment == null ? null : curtailment.until(),
                         curtailment == null ? null : curtailment.action());

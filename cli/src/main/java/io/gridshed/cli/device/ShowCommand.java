@@ -54,7 +54,7 @@ final class ShowCommand extends OperatorCommand {
                     .printTable(out, times);
             return;
         }
-        fields.addField("State", describeState(live));
+        fields.addField("State", describeState(device));
         DeviceDetails.Curtailment curtailment = live.curtailment();
         if (curtailment != null) {
             fields.addField("Event", curtailment.eventId())
@@ -86,14 +86,24 @@ final class ShowCommand extends OperatorCommand {
         }
     }
 
-    static String describeState(DeviceDetails.Live live) {
+    static String describeState(DeviceDetails device) {
+        DeviceDetails.Live live = device.live();
+        if (live == null) {
+            return "unknown";
+        }
+        if (device.enrollment() == DeviceDetails.Enrollment.REMOVED && device.destinationRegion() != null) {
+            return "unknown here: moved to " + device.destinationRegion();
+        }
         DeviceDetails.Curtailment curtailment = live.curtailment();
         if (curtailment == null) {
-            return "normal operation";
+            return live.isConfirmed() ? "normal operation" : "not confirmed; no curtailment is commanded";
+        }
+        if (!live.isConfirmed() && curtailment.phase() != DeviceDetails.Phase.RELEASE_UNCONFIRMED) {
+            return "curtailment sent, not confirmed";
         }
         return switch (curtailment.phase()) {
             case SCHEDULED -> "curtailment scheduled";
-            case ACTIVE -> live.isConfirmed() ? "curtailed" : "curtailment sent, not confirmed";
+            case ACTIVE -> "curtailed";
             case RESTORE_WINDOW -> "curtailed, in the restore window";
             case CANCEL_RAMP -> "curtailed, in a cancel ramp";
             case RELEASE_UNCONFIRMED -> "release sent, not confirmed";

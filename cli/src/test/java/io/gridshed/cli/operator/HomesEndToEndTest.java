@@ -141,7 +141,7 @@ class HomesEndToEndTest {
         assertThat(report.get("unenrolled_lines")).hasToString("[5,7]");
         assertThat(report.get("expired_lines")).hasToString("[8]");
         assertThat(cluster.runCli("home show h10").out())
-                .contains("m1", "normal operation", "2091-01-01T00:00:00-06:00, oxygen");
+                .contains("m1", "not confirmed; no curtailment is commanded", "2091-01-01T00:00:00-06:00, oxygen");
         assertThat(cluster.runCli("home show h11").out()).contains("2090-06-08T00:00:00-05:00, dialysis");
 
         enrollDevices("m3,south,thermostat,3,h11\nm4,south,battery,5");

@@ -135,7 +135,7 @@ public record DeviceDetails(
      * One change of the desired state.
      *
      * @param time when it was issued
-     * @param start when it takes effect, which is later for a scheduled event
+     * @param start when it takes effect, which is later for a scheduled event, and earlier for a device that had returned
      * @param cause {@code round}, {@code cancel}, {@code exemption} and so on
      */
     public record Command(

@@ -1,9 +1,6 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.region.proto.ActionSettings;
-import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
-import io.gridshed.protocol.message.DeviceType;
 
 /**
  * Every device's committed desired state, by {@code deviceIndex}.
@@ -33,9 +30,4 @@ public interface ShadowTable {
 
     /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. */
     long getCurtailmentEndMillis(int deviceIndex);
-
-    /** Returns what an event with {@code settings} asks of a device. */
-    static Action createAction(ActionSettings settings, DeviceType deviceType) {
-        return ShadowView.createAction(settings, deviceType);
-    }
 }

@@ -1,15 +1,17 @@
 package io.gridshed.region.control;
 
+import com.google.common.primitives.Longs;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.DeviceObservation;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.ShadowTable;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.region.proto.DeviceCommand;
@@ -22,8 +24,12 @@ import java.util.Optional;
 
 /** Describes one device from committed state and observations. */
 final class DeviceStatusReader {
-    private static final long MAX_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
+    /** The part of a lease that is left at least when its renewal is due. */
+    private static final long MIN_REMAINING_LEASE_MILLIS =
+            ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
+
+    /** The region keeps an action only while it is desired. */
+    private static final String EARLIER_ACTION = "the one that it was sent before the release";
 
     private final RegionStateMachine state;
     private final RegionObservations observations;
@@ -50,7 +56,7 @@ final class DeviceStatusReader {
                 .setIsCurtailment(desired.isCurtailment())
                 .setEventId(desired.eventId())
                 .setExpiresAtMillis(desired.expiresAtMillis())
-                .setIsConfirmed(isConfirmed(deviceIndex, observation))
+                .setIsConfirmed(isConfirmed(deviceIndex, observation, desired, nowMillis))
                 .setLastHeardMillis(observation.getHeardMillis())
                 .setIsOptedOutLocally(state.isOptedOutLocally(deviceIndex))
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
@@ -72,6 +78,7 @@ final class DeviceStatusReader {
             if (!event.selectedDevices().contains(deviceIndex)) {
                 continue;
             }
+            var times = new CommandTimes(event);
             for (AssignmentChange change : event.changes()) {
                 boolean isAdded = change.addedDevices().contains(deviceIndex);
                 if (isAdded || change.releasedDevices().contains(deviceIndex)) {
@@ -81,7 +88,7 @@ final class DeviceStatusReader {
                             .setTimeMillis(change.timeMillis())
                             .setEventId(event.getEventId())
                             .setIsCurtailment(isAdded)
-                            .setNotBeforeMillis(isAdded ? change.notBeforeMillis() : 0)
+                            .setNotBeforeMillis(computeEffectMillis(times, change, deviceIndex))
                             .setCause(change.cause())
                             .build());
                 }
@@ -92,13 +99,24 @@ final class DeviceStatusReader {
         return commands;
     }
 
-    private boolean isConfirmed(int deviceIndex, DeviceObservation observation) {
+    /** Returns when the device begins after {@code change}, or returns. An amend or a ramp moves that time. */
+    private static long computeEffectMillis(CommandTimes times, AssignmentChange change, int deviceIndex) {
+        if (change.addedDevices().contains(deviceIndex)) {
+            return times.getBeginMillis(change);
+        }
+        return Math.min(change.timeMillis(), times.getRestoreMillis(deviceIndex));
+    }
+
+    private boolean hasConfirmedCommand(int deviceIndex, DeviceObservation observation) {
         return observation.getConfirmedIndex() >= state.getShadows().getCommandIndex(deviceIndex);
     }
 
-    private static boolean isCurtailed(DeviceObservation observation) {
-        long measurement = observation.getMeasurement();
-        return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.isCurtailed(measurement);
+    /** A device that has been silent since before a renewal may have returned at the end of its former lease. */
+    private boolean isConfirmed(int deviceIndex, DeviceObservation observation, DesiredState desired, long nowMillis) {
+        boolean mayHaveExpired = desired.isCurtailment()
+                && observation.getConfirmedIndex() < desired.sequenceNumber().index()
+                && nowMillis - observation.getHeardMillis() >= MIN_REMAINING_LEASE_MILLIS;
+        return hasConfirmedCommand(deviceIndex, observation) && !mayHaveExpired;
     }
 
     /**
@@ -114,61 +132,82 @@ final class DeviceStatusReader {
         if (commands.isEmpty() || state.isOptedOutLocally(deviceIndex)) {
             return Optional.empty();
         }
-        DeviceCommand lastCommand = commands.getLast();
-        RegionEvent event = state.findEvent(lastCommand.getEventId()).orElseThrow();
-        DeviceCurtailment.Builder curtailment = DeviceCurtailment.newBuilder()
-                .setEventId(event.getEventId())
-                .setAction(describeAction(ShadowTable.createAction(
-                        event.getSpec().getActions(), state.getRegistry().getDeviceType(deviceIndex))));
-        if (desired.isCurtailment()) {
+        RegionEvent event = state.findEvent(commands.getLast().getEventId()).orElseThrow();
+        DeviceCurtailment.Builder curtailment =
+                DeviceCurtailment.newBuilder().setEventId(event.getEventId()).setAction(EARLIER_ACTION);
+        if (desired.isCurtailment() && desired.expiresAtMillis() > nowMillis) {
             curtailment
+                    .setAction(describeAction(desired.action()))
                     .setPhase(getPhase(desired, event, nowMillis))
-                    .setEndMillis(
-                            desired.expiresAtMillis() > nowMillis
-                                    ? state.getShadows().getCurtailmentEndMillis(deviceIndex)
-                                    : desired.expiresAtMillis());
-        } else if (desired.action() instanceof Action.Release release
-                && release.releaseAtMillis() > nowMillis
-                && !hasReportedRelease(deviceIndex, observation)) {
+                    .setEndMillis(state.getShadows().getCurtailmentEndMillis(deviceIndex));
+        } else if (!hasConfirmedCommand(deviceIndex, observation)) {
+            return findUnconfirmedRelease(deviceIndex, observation.getConfirmedIndex(), commands, nowMillis);
+        } else if (desired.action() instanceof Action.Release release && !hasReportedRelease(observation)) {
+            // A ramp of format version 3 or earlier has no limit, which reads as 0.
+            long limitedEndMillis = state.getShadows().getCurtailmentEndMillis(deviceIndex);
+            long lastLeaseIndex = event.revisions().stream()
+                    .filter(revision -> revision.cancelMillis() == 0)
+                    .mapToLong(EventRevision::logIndex)
+                    .reduce(commands.getLast().getIndex(), Math::max);
             curtailment
                     .setPhase(DeviceCurtailment.Phase.PHASE_CANCEL_RAMP)
-                    .setEndMillis(Math.min(release.releaseAtMillis(), event.getCancelMillis() + MAX_LEASE_MILLIS));
-        } else if (!isConfirmed(deviceIndex, observation) && wasLastKnownCurtailed(observation, commands, nowMillis)) {
-            long releaseMillis = lastCommand.getIsCurtailment() ? event.getCancelMillis() : lastCommand.getTimeMillis();
-            // The device may have missed an amend that shortened the event.
-            long scheduledEndMillis = event.revisions().stream()
-                    .mapToLong(revision -> RegionEvent.computeScheduledHardEndMillis(revision.spec()))
-                    .max()
-                    .orElseThrow();
-            curtailment
-                    .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
-                    .setEndMillis(Math.min(releaseMillis + MAX_LEASE_MILLIS, scheduledEndMillis));
+                    .setEndMillis(Longs.min(
+                            release.releaseAtMillis(),
+                            limitedEndMillis == 0 ? Long.MAX_VALUE : limitedEndMillis,
+                            event.getExpiryMillis(deviceIndex, lastLeaseIndex)));
         }
         return curtailment.getEndMillis() > nowMillis ? Optional.of(curtailment.build()) : Optional.empty();
     }
 
     /**
-     * A device reports no curtailment if it has no meter, or went offline before a scheduled start. An uncovered device may
-     * hold any curtailment that has begun.
+     * Returns the longest lease that the device may hold. Only a confirmation rules one out: the observations are lost in
+     * a restart, and a device may apply a command whose confirmation never arrives.
      */
-    private static boolean wasLastKnownCurtailed(
-            DeviceObservation observation, List<DeviceCommand> commands, long nowMillis) {
-        if (!observation.getIsCovered()) {
-            return commands.stream()
-                    .anyMatch(command -> command.getIsCurtailment() && command.getNotBeforeMillis() <= nowMillis);
+    private Optional<DeviceCurtailment> findUnconfirmedRelease(
+            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long nowMillis) {
+        DeviceCurtailment.Builder longest = DeviceCurtailment.newBuilder()
+                .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
+                .setAction(EARLIER_ACTION);
+        for (int index = 0; index < commands.size(); index++) {
+            DeviceCommand command = commands.get(index);
+            long releaseIndex =
+                    index + 1 < commands.size() ? commands.get(index + 1).getIndex() : Long.MAX_VALUE;
+            if (command.getIsCurtailment() && confirmedIndex < releaseIndex) {
+                RegionEvent event = state.findEvent(command.getEventId()).orElseThrow();
+                long endMillis =
+                        computeLatestEndMillis(event, deviceIndex, command.getIndex(), releaseIndex, confirmedIndex);
+                if (endMillis > longest.getEndMillis()) {
+                    longest.setEventId(event.getEventId()).setEndMillis(endMillis);
+                }
+            }
         }
-        return isCurtailed(observation)
-                || commands.reversed().stream()
-                        .filter(command -> command.getIndex() <= observation.getConfirmedIndex())
-                        .findFirst()
-                        .filter(command -> command.getIsCurtailment() && command.getNotBeforeMillis() <= nowMillis)
-                        .isPresent();
+        return longest.getEndMillis() > nowMillis ? Optional.of(longest.build()) : Optional.empty();
     }
 
-    private boolean hasReportedRelease(int deviceIndex, DeviceObservation observation) {
-        return observation.getMeasurement() != PowerMeasurement.UNKNOWN
-                && isConfirmed(deviceIndex, observation)
-                && !isCurtailed(observation);
+    /** Bounds the end of each state of one assignment, from the one that the device has confirmed on. */
+    private static long computeLatestEndMillis(
+            RegionEvent event, int deviceIndex, long assignmentIndex, long releaseIndex, long confirmedIndex) {
+        long leaseEndMillis = event.getExpiryMillis(deviceIndex, assignmentIndex);
+        long rampEndMillis = Long.MAX_VALUE;
+        for (EventRevision revision : event.revisions()) {
+            if (revision.logIndex() <= assignmentIndex || revision.logIndex() >= releaseIndex) {
+                continue;
+            }
+            boolean isConfirmed = revision.logIndex() <= confirmedIndex;
+            if (revision.cancelMillis() == 0) {
+                long expiryMillis = event.getExpiryMillis(deviceIndex, revision.logIndex());
+                leaseEndMillis = isConfirmed ? expiryMillis : Math.max(leaseEndMillis, expiryMillis);
+            } else if (isConfirmed) {
+                rampEndMillis = Math.min(
+                        rampEndMillis, revision.timeMillis() + revision.spec().getCancelRampMillis());
+            }
+        }
+        return Math.min(leaseEndMillis, rampEndMillis);
+    }
+
+    private static boolean hasReportedRelease(DeviceObservation observation) {
+        long measurement = observation.getMeasurement();
+        return measurement != PowerMeasurement.UNKNOWN && !PowerMeasurement.isCurtailed(measurement);
     }
 
     private static DeviceCurtailment.Phase getPhase(DesiredState desired, RegionEvent event, long nowMillis) {

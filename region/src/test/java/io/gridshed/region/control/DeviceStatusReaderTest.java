@@ -11,6 +11,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.server.registry.RegionViews;
@@ -79,12 +80,12 @@ class DeviceStatusReaderTest {
     @Test
     void reportsACurtailmentUntilTheDevicesTimeInACancelRamp() {
         startAndCancel(WINDOW);
+        confirmState(true);
 
         assertThat(getLiveState().isCurtailment()).isFalse();
         assertThat(getCurtailment().phase()).isEqualTo(Phase.CANCEL_RAMP);
         assertThat(getCurtailment().until()).isStrictlyBetween(now, now.plus(WINDOW));
         Instant until = getCurtailment().until();
-        confirmState(true);
         advanceTo(until);
         assertThat(getLiveState().curtailment()).isNull();
     }
@@ -106,9 +107,105 @@ class DeviceStatusReaderTest {
         assertThat(getLiveState().curtailment()).isNull();
     }
 
+    @Test
+    void reportsTheActionOfTheRoundThatSelectedTheDevice() {
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder().setRevision(2).setIsCancelled(true)));
+        control.applyEntry(control.createEntry().setEventSpec(spec.toBuilder().setEventId("cycling")));
+        control.applyEntry(control.createEntry()
+                .setRound(ControlMessages.createFirstRound("cycling", 0).toBuilder()
+                        .setDefaultActions(ActionSettings.newBuilder().setCyclingOffPercent(50))));
+
+        assertThat(getCurtailment().action()).isEqualTo("keep the compressor off 50% of the time");
+    }
+
+    @Test
+    void reportsThePostponedStart() {
+        Instant postponedStart = START.plusSeconds(200);
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder().setRevision(2).setStartMillis(postponedStart.toEpochMilli())));
+
+        assertThat(getLiveState().commands().getLast().start()).isEqualTo(postponedStart);
+    }
+
+    @Test
+    void reportsTheLeaseOfADeviceWithoutAnyObservation() {
+        advanceTo(START.plusSeconds(60));
+        Instant expiry = getLiveState().expiresAt();
+        cancelEvent(Duration.ZERO);
+
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns(expiry, Curtailment::until);
+    }
+
+    @Test
+    void reportsTheLeaseOfADeviceThatHasNotConfirmedACancelRamp() {
+        advanceTo(START.plusSeconds(60));
+        Instant expiry = getLiveState().expiresAt();
+        startAndCancel(Duration.ofMinutes(2));
+
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns(expiry, Curtailment::until);
+    }
+
+    @Test
+    void endsACancelRampAtTheDevicesRestoreTimeIfThatIsEarlier() {
+        advanceTo(START);
+        Instant restoreTime = getCurtailment().until();
+        advanceTo(restoreTime.minusMillis(100));
+        cancelEvent(WINDOW);
+        confirmState(true);
+
+        assertThat(getCurtailment().until()).isEqualTo(restoreTime);
+    }
+
+    @Test
+    void reportsTheLeaseOfADeviceThatMissedAnEarlierEnd() {
+        advanceTo(START.plusSeconds(60));
+        confirmState(true);
+        Instant expiry = getLiveState().expiresAt();
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setRevision(2)
+                        .setEndMillis(now.plusSeconds(10).toEpochMilli())
+                        .setRestoreWindowMillis(0)));
+        advanceTo(now.plusSeconds(30));
+
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns(expiry, Curtailment::until);
+    }
+
+    @Test
+    void withdrawsTheConfirmationOfADeviceWhoseLeaseExpiredWhileItWasOffline() {
+        advanceTo(START);
+        confirmState(true);
+        assertThat(getLiveState().isConfirmed()).isTrue();
+        advanceTo(requireNonNull(getLiveState().expiresAt()));
+
+        assertThat(getLiveState().isConfirmed()).isFalse();
+    }
+
+    @Test
+    void datesTheReleaseAtTheEndByTheDevicesOwnReturn() {
+        advanceTo(START);
+        Instant restoreTime = getCurtailment().until();
+        advanceTo(END.plus(WINDOW));
+
+        assertThat(getLiveState().commands().getLast())
+                .returns(false, DeviceDetails.Command::isCurtailment)
+                .returns(restoreTime, DeviceDetails.Command::start);
+    }
+
     private void startAndCancel(Duration ramp) {
         advanceTo(START.plusSeconds(60));
         confirmState(true);
+        cancelEvent(ramp);
+    }
+
+    private void cancelEvent(Duration ramp) {
         control.applyEntry(control.createEntry()
                 .setEventSpec(
                         spec.toBuilder().setRevision(2).setIsCancelled(true).setCancelRampMillis(ramp.toMillis())));
