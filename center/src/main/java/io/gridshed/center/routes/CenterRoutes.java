@@ -37,6 +37,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.http.SearchText;
+import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.RegistryRoutes;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -60,7 +61,7 @@ public final class CenterRoutes {
                         createLimitRoutes(services.exemptions(), services.programs()),
                         RegistryRoutes.createRoutes(services.registry()),
                         List.of(createExemptionImportRoute(services.exemptionImporter())),
-                        createAuditRoutes(services.audit()),
+                        createAuditRoutes(services.audit(), services.registry()),
                         createAdministrationRoutes(services))
                 .flatMap(List::stream)
                 .toList();
@@ -255,7 +256,7 @@ public final class CenterRoutes {
                         });
     }
 
-    private static List<Route> createAuditRoutes(AuditService audit) {
+    private static List<Route> createAuditRoutes(AuditService audit, RegistryReader registry) {
         String searchDescription = "Part of a principal, action, request_id, detail or subject, in any letter case.";
         return List.of(
                 Route.defineRoute("GET", "/v1/audit", Permission.READ_AUDIT_LOG, "List the audit log, oldest first")
@@ -266,7 +267,7 @@ public final class CenterRoutes {
                                 request -> audit.listEntries(
                                         request.getPageRequest(),
                                         request.getBooleanQueryParameter("newest_first"),
-                                        SearchText.fromRequest(request),
+                                        RegistryRoutes.createExemptionSearch(request, registry),
                                         request.getPrincipal().role())),
                 Route.defineRoute(
                                 "GET",
@@ -277,7 +278,7 @@ public final class CenterRoutes {
                         .respondWithStream(
                                 MediaTypes.CSV,
                                 (request, output) -> audit.exportEntries(
-                                        SearchText.fromRequest(request),
+                                        RegistryRoutes.createExemptionSearch(request, registry),
                                         request.getPrincipal().role(),
                                         output)));
     }

@@ -146,6 +146,8 @@ public final class AuditService {
                     entry.site(),
                     entry.principal(),
                     entry.action(),
+                    // The console's label.
+                    entry.action().replace('_', ' '),
                     entry.requestId(),
                     entry.refusal(),
                     entry.detail());

@@ -10,6 +10,7 @@ import io.gridshed.client.operator.Exemption;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.region.proto.DeviceCommand;
@@ -22,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -70,6 +73,15 @@ final class CenterRegistryReader implements RegistryReader {
     }
 
     @Override
+    public Optional<String> findHomeId(String deviceId) {
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        return directory.findDevices(List.of(deviceId)).stream()
+                .mapToObj(directory::getHomeId)
+                .filter(homeId -> !homeId.isEmpty())
+                .findFirst();
+    }
+
+    @Override
     public Stream<EnrolledDevice> streamDevices(int startIndex) {
         DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         return IntStream.range(startIndex, directory.getDeviceCount())
@@ -86,14 +98,32 @@ final class CenterRegistryReader implements RegistryReader {
         // Read after the records, so that none of them can be undelivered without being pending.
         SetMultimap<String, String> pendingRegions =
                 replica.readState(state -> state.getOutbox().findPendingRestrictions());
+        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
         return Page.collectPage(
-                ScanThrottle.filterStream(records, record -> filter.test(record.getRestriction())),
+                ScanThrottle.filterStream(
+                        records.map(record -> nameRemainingDevices(record, directory)),
+                        record -> filter.test(record.getRestriction())),
                 page.limit(),
                 record -> Long.toString(record.getRestrictionNumber()),
                 record -> RegionViews.describeRestriction(
                         record.getRestriction(),
                         record,
                         List.copyOf(pendingRegions.get(record.getRestriction().getRestrictionId()))));
+    }
+
+    /** A removal at one region takes a home out of the restriction, which still covers that home's devices elsewhere. */
+    private static RestrictionRecord nameRemainingDevices(RestrictionRecord record, DeviceDirectory directory) {
+        if (!record.hasNarrowing()) {
+            return record;
+        }
+        Set<String> deviceIds = new LinkedHashSet<>(record.getRestriction().getDeviceIdsList());
+        Bitmaps.decodeBitmap(record.getRetainedDevices()).stream()
+                .mapToObj(directory::getDeviceId)
+                .forEach(deviceIds::add);
+        return record.toBuilder()
+                .setRestriction(
+                        record.getRestriction().toBuilder().clearDeviceIds().addAllDeviceIds(deviceIds))
+                .build();
     }
 
     /** Adds the commands of the regions that the device has left. Those that do not answer stay in {@code former_regions}. */
@@ -118,7 +148,7 @@ final class CenterRegistryReader implements RegistryReader {
             // A device that was offline during its move still holds the former region's curtailment.
             if (former.hasCurtailment()
                     && !status.hasCurtailment()
-                    && former.getLastHeardMillis() > status.getLastHeardMillis()) {
+                    && former.getLastHeardMillis() >= status.getLastHeardMillis()) {
                 merged.setCurtailment(former.getCurtailment());
             }
         }

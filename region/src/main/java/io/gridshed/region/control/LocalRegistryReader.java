@@ -6,6 +6,7 @@ import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.Exemption;
+import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
@@ -55,6 +56,15 @@ final class LocalRegistryReader implements RegistryReader {
         return state.findHomeDevices(List.of(homeId)).stream()
                 .mapToObj(registry::getDeviceId)
                 .toList();
+    }
+
+    @Override
+    public Optional<String> findHomeId(String deviceId) {
+        control.startReadBarrier().join();
+        int deviceIndex = registry.findDeviceIndex(deviceId);
+        return deviceIndex == DeviceIdTable.NOT_FOUND
+                ? Optional.empty()
+                : Optional.ofNullable(Strings.emptyToNull(registry.getHomeId(deviceIndex)));
     }
 
     @Override

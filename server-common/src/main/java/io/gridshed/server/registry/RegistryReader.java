@@ -7,6 +7,7 @@ import io.gridshed.client.operator.Exemption;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -17,6 +18,9 @@ public interface RegistryReader {
 
     /** Returns the identifiers of the home's enrolled devices. */
     List<String> listHomeDeviceIds(String homeId);
+
+    /** Returns the home of a device, if the site knows the device and it has one. */
+    Optional<String> findHomeId(String deviceId);
 
     /** Streams the enrolled devices in the order of their indexes, from {@code startIndex} on. */
     Stream<EnrolledDevice> streamDevices(int startIndex);

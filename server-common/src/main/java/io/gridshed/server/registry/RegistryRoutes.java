@@ -74,6 +74,18 @@ public final class RegistryRoutes {
                         .respondWithPage(Exemption.class, routes::listExemptions));
     }
 
+    /** Returns the request's search, in which a home's identifier also matches its devices, and a device's its home. */
+    public static SearchText createExemptionSearch(Request request, RegistryReader registry) {
+        String text = Checks.normalizeName(
+                request.findQueryParameter(SearchText.PARAMETER).orElse("").strip());
+        Set<String> relatedIds = new HashSet<>();
+        if (!text.isEmpty()) {
+            relatedIds.addAll(registry.listHomeDeviceIds(text));
+            registry.findHomeId(text).ifPresent(relatedIds::add);
+        }
+        return new SearchText(text, relatedIds);
+    }
+
     private static Route.Builder defineDeviceList(String path, String summary) {
         return Route.defineRoute("GET", path, Permission.READ_DEVICES, summary)
                 .addQueryParameter("region", "Only the devices of this region.")
@@ -154,7 +166,7 @@ public final class RegistryRoutes {
 
     private Page<Exemption> listExemptions(Request request) {
         Role role = request.getPrincipal().role();
-        SearchText search = SearchText.fromRequest(request);
+        SearchText search = createExemptionSearch(request, registry);
         Page<Exemption> page = registry.listExemptions(
                 request.getPageRequest(),
                 restriction -> search.matchesAny(Streams.concat(
