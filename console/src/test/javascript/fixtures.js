@@ -75,6 +75,7 @@ export function createLiveEvent(overrides, state = "active") {
       end: "2027-07-01T23:00:00Z",
       hard_end: "2027-07-01T23:06:00Z",
       restore_window_s: 360,
+      ramp_in_s: 0,
       priority: 50,
       shares_mw: { north: 50, south: 50 },
       left_out_regions: [],

@@ -73,3 +73,29 @@ test("reports a cancel or an earlier end as pending even after the new hard end"
 
   assert.deepEqual(headlines, ["Cancel pending", "End pending"]);
 });
+
+test("names an extension that arrived too late, not capacity, as the cause of a shortfall", () => {
+  const south = changeSouth({ state: "ended", measured_mw: undefined });
+  const liveEvent = createLiveEvent({ measured_mw: 50, shortfall_mw: 50, ...south });
+  const { detail } = assessEvent(liveEvent, false, NOW_MILLIS);
+
+  assert.match(detail, /50.0 MW had ended in south/);
+  assert.doesNotMatch(detail, /Capacity/);
+});
+
+test("attributes the part of a raise that no region takes to the local cancel", () => {
+  const south = changeSouth({ state: "cancelled", is_cancelled_locally: true, measured_mw: undefined });
+  const liveEvent = createLiveEvent({ measured_mw: 60, shortfall_mw: 60, ...south });
+  Object.assign(liveEvent.status.event, { target_mw: 120, shares_mw: { north: 60, south: 50 } });
+
+  assert.doesNotMatch(assessEvent(liveEvent, false, NOW_MILLIS).detail, /Capacity/);
+});
+
+test("reports no curtailed device for an event that is cancelled a day ahead", () => {
+  const dayBeforeMillis = START_MILLIS - 86_400_000;
+  const ramp = createLiveEvent({ assigned_count: 0 }, "cancelled");
+  const pending = createLiveEvent({ assigned_count: 0, pending_regions: ["south"] }, "cancelled");
+
+  assert.equal(assessEvent(ramp, false, dayBeforeMillis).headline, "Cancelled");
+  assert.match(assessEvent(pending, false, dayBeforeMillis).detail, /^Unless the cancel reaches south/);
+});

@@ -119,7 +119,10 @@ function startConsole(api, session) {
   }
 
   addEventListener("keydown", (event) => {
-    if (event.altKey && event.key.toLowerCase() === "s" && !event.repeat && context.hasPermission("dispatch_events")) {
+    // The key is another character with the Option key of macOS, and in layouts without Latin letters.
+    const isLetterS = /^[a-z]$/i.test(event.key) ? event.key.toLowerCase() === "s" : event.code === "KeyS";
+    // Windows reports AltGr, which types characters, as Ctrl+Alt.
+    if (event.altKey && !event.ctrlKey && isLetterS && !event.repeat && context.hasPermission("dispatch_events")) {
       event.preventDefault();
       openCancelAllDialog(context);
     }

@@ -15,6 +15,7 @@ const FIELD_LABELS = new Map([
   ["home_ids", "home IDs"],
   ["exemption_id", "exemption"],
   ["regions", "regions"],
+  ["expected_regions", "the confirmed regions"],
   ["scope.feeders", "feeders"],
   ["scope.substations", "substations"],
 ]);

@@ -1,6 +1,7 @@
 /** @file What every page and dialog shares: the session, the API client, the live state and the current notice. */
 
 import { Monitor } from "../model/monitor.js";
+import { SubmissionRegistry } from "../model/submission-registry.js";
 import { Resource, SLOW_INTERVAL_MILLIS } from "./resource.js";
 import { TimeZone } from "./time-zone.js";
 
@@ -34,14 +35,8 @@ export class Context {
   notice;
   /** @type {Page | undefined} */
   page;
-  /** @type {Set<{ renderDialog(): void, resource?: Refreshable }>} */
+  /** @type {Set<{ renderDialog(): void, resource?: Refreshable, getSubmission?: () => Submission | undefined }>} */
   openDialogs = new Set();
-  /**
-   * By intent, the submissions whose outcome no dialog has received.
-   *
-   * @type {Map<string, Submission>}
-   */
-  unansweredSubmissions = new Map();
   #clockOffsetMillis = 0;
   #clock;
   #timeZones;
@@ -65,6 +60,8 @@ export class Context {
     /** The zone of times that concern no single region. */
     this.timeZone = this.getTimeZone(this.isCenter ? (session.regions[0]?.region ?? "") : session.site);
     this.monitor = new Monitor(api, () => this.getNowMillis(), renderConsole);
+    /** @type {SubmissionRegistry} */
+    this.submissions = new SubmissionRegistry(this);
   }
 
   /** @param {Api.Session} session */
@@ -119,6 +116,7 @@ export class Context {
     this.#clock.refreshValue();
     this.monitor.refreshState(isForced);
     this.notice?.updater?.refreshValue();
+    this.submissions.refreshOutcomes();
     for (const { resource } of this.openDialogs) {
       resource?.refreshValue();
     }

@@ -2,6 +2,8 @@
 
 import { encodePath } from "../core/api.js";
 import { formatEstimate, formatEventCount, formatTarget, sumValues } from "../core/format.js";
+import { getRampInStartMillis } from "../model/event-schedule.js";
+import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
 import { MAX_DURATION_MINUTES, RAMP_INPUT, renderField, TARGET_INPUT, TIME_INPUT } from "../views/forms.js";
 import { openFormDialog } from "./dialog.js";
@@ -14,6 +16,9 @@ import { renderEventTimes } from "./event-times.js";
 /** @import { FormValues } from "../views/forms.js" */
 /** @import { Change } from "./dialog.js" */
 
+/** The API takes an amended start up to this long ago as now, and refuses an older one. */
+const MAX_START_AGE_MILLIS = 60_000;
+
 /**
  * @param {Context} context
  * @param {Resource<LiveEvent>} resource has a value
@@ -24,6 +29,7 @@ export function openAmendDialog(context, resource) {
   const timeZone = context.getEventTimeZone(event);
   const timeInput = { ...TIME_INPUT, step: 1, required: true };
   const limitInput = { type: "number", min: 100, max: 2000, required: true };
+  const canAmendStart = getRampInStartMillis(event) > context.getNowMillis();
   openFormDialog(context, {
     title: `Amend ${event.event_id}`,
     submitLabel: "Review",
@@ -33,7 +39,7 @@ export function openAmendDialog(context, resource) {
       const present = getFieldValues(getStatus(), timeZone);
       return [
         renderField("Target (MW)", { ...TARGET_INPUT, name: "target", value: present.target }),
-        event.state === "scheduled" &&
+        canAmendStart &&
           renderField(
             `Start (${timeZone.id})`,
             { ...timeInput, name: "start", value: present.start },
@@ -51,6 +57,9 @@ export function openAmendDialog(context, resource) {
     onSubmit: async (values) => {
       const request = createRequest(values, getFieldValues(getStatus(), timeZone), timeZone);
       const { status } = await resource.fetchCurrentValue();
+      if (request.start && Date.parse(request.start) < context.getNowMillis() - MAX_START_AGE_MILLIS) {
+        throw new RangeError(`The start (${request.start}) has passed. To start now, enter the present time.`);
+      }
       checkTimes(computeTimes(status.event, request), context.getNowMillis());
       return createChange(context, resource, status, request);
     },
@@ -107,7 +116,12 @@ function computeTimes(
   event,
   { start = event.start, end = event.end, restore_window_s: windowSeconds = event.restore_window_s },
 ) {
-  return { start, end, hard_end: new Date(Date.parse(end) + windowSeconds * 1000).toISOString() };
+  return {
+    start,
+    end,
+    ramp_in_s: event.ramp_in_s,
+    hard_end: new Date(Date.parse(end) + windowSeconds * 1000).toISOString(),
+  };
 }
 
 /**
@@ -137,7 +151,8 @@ async function createChange(context, resource, status, request) {
   const { event } = status;
   const previewedHomeCount = status.assigned_count > 0 ? undefined : await previewHomeCount(context, event, request);
   /** @param {Api.EventStatus} eventStatus */
-  const serializeValues = (eventStatus) => JSON.stringify(getFieldValues(eventStatus, context.timeZone));
+  const serializeValues = (eventStatus) =>
+    JSON.stringify([getFieldValues(eventStatus, context.timeZone), listClosedRegions(eventStatus)]);
   let reviewedValues = serializeValues(status);
   return {
     title: `Amend ${event.event_id}?`,
@@ -150,7 +165,7 @@ async function createChange(context, resource, status, request) {
       const previousValues = reviewedValues;
       reviewedValues = serializeValues((await resource.fetchCurrentValue()).status);
       if (reviewedValues !== previousValues) {
-        throw new Error("The event was amended after your review. Check the present values above, and confirm again.");
+        throw new Error("The event has changed since your review. Check the present values above, and confirm again.");
       }
     },
     createRequest: () => ({ method: "PATCH", path: encodePath`v1/events/${event.event_id}`, body: request }),
@@ -169,6 +184,9 @@ function renderAmendment(context, status, request, previewedHomeCount) {
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
   const expectedHomeCount = homeCount > 0 ? (homeCount * targetMw) / event.target_mw : previewedHomeCount;
   const unreachableRegions = status.unreachable_regions.join(", ");
+  const closedRegions = listClosedRegions(status);
+  const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
+  const openMw = (sumValues(openRegions, (region) => event.shares_mw[region]) * targetMw) / event.target_mw;
   return [
     renderFigures([
       ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
@@ -179,9 +197,18 @@ function renderAmendment(context, status, request, previewedHomeCount) {
       ],
       ["Limit on commanded load", `${request.command_limit_percent ?? limitPercent}%`, `now ${limitPercent}%`],
     ]),
-    renderEventTimes(context, Object.keys(event.shares_mw), computeTimes(event, request)),
+    renderEventTimes(context, openRegions, computeTimes(event, request)),
+    closedRegions.length > 0 &&
+      renderCallout(
+        "critical",
+        `The event has stopped in ${closedRegions.join(", ")}, and no region takes over that share. ` +
+          `The others shed ${formatTarget(Number(openMw.toFixed(3)))} of the target.`,
+      ),
     unreachableRegions &&
-      renderCallout("critical", `The change stays pending in ${unreachableRegions}, whose homes are unknown.`),
+      renderCallout(
+        "critical",
+        `The change stays pending in ${unreachableRegions}, whose homes are unknown. If the event ends there first, the change never takes effect there.`,
+      ),
   ];
 }
 

@@ -31,6 +31,8 @@ export function openCancelDialog(context, resource) {
           ["Devices", formatEventCount(status, "assigned_count")],
         ]),
         renderEventTimes(context, regions, status.event),
+        status.event.state === "cancelled" &&
+          renderCallout("neutral", "The event is already cancelled. Another cancel can only shorten its ramp."),
       ]),
       html.div(
         { class: "field-grid" },
@@ -54,8 +56,12 @@ export function openCancelDialog(context, resource) {
 /** @param {Context} context */
 export function openCancelAllDialog(context) {
   const { monitor } = context;
+  const title = `Stop all events${context.isCenter ? "" : ` in ${context.session.site}`}?`;
+  if ([...document.querySelectorAll("dialog")].some((dialog) => dialog.open && dialog.ariaLabel === title)) {
+    return;
+  }
   openChangeDialog(context, {
-    title: `Stop all events${context.isCenter ? "" : ` in ${context.session.site}`}?`,
+    title,
     renderDetails: (isUnanswered) => [
       html.p("Every running and scheduled event is cancelled, and its devices are released at once."),
       renderTable(
@@ -74,6 +80,8 @@ export function openCancelAllDialog(context) {
         ],
         "No unfinished event is known.",
       ),
+      context.submissions.listOutstanding().some(({ request }) => request.path === "v1/events") &&
+        renderCallout("critical", "A request for a new event has no answer yet. It may start after this stop."),
       monitor.isStale() && renderCallout("warning", "This list is stale. The cancel covers unlisted events too."),
       renderCutOffWarnings(context),
       renderFallback(context, isUnanswered),

@@ -28,16 +28,18 @@ export function openCreateDialog(context, request, preview) {
   const intent = JSON.stringify(request);
   discardObsoleteSubmission(context, intent);
   let shownPreview = /** @type {Api.EventPreview} */ (preview.value);
+  /** @type {string | undefined} absent after a refusal, which has already reported the change */
+  let reviewedRegions = listRegions(shownPreview).join();
   openChangeDialog(context, {
     title: `Shed ${formatTarget(request.target_mw)}?`,
     renderDetails: () =>
       renderResource(preview, (value) => {
-        const submission = context.unansweredSubmissions.get(intent);
+        const submission = context.submissions.findSubmission(intent);
         shownPreview = updatePreviewTimes(value, { ...request, ...submission?.request.body }, context.getNowMillis());
         const scope = formatScope({ scope: request.scope ?? {}, left_out_regions: value.unreachable_regions });
         return [
           html.p([request.name, scope].filter(Boolean).join(" · ")),
-          renderPreviewSummary(context, shownPreview),
+          renderPreviewSummary(context, shownPreview, request),
           submission
             ? renderCallout("neutral", "This request has been sent. A retry creates no second event.")
             : renderDuplicateWarning(context, request),
@@ -46,38 +48,75 @@ export function openCreateDialog(context, request, preview) {
     confirmLabel: `Dispatch ${formatTarget(request.target_mw)}`,
     subject: "New event",
     intent,
+    isPersistent: true,
     resource: preview,
+    checkPrecondition: async () => {
+      const previousRegions = reviewedRegions;
+      reviewedRegions = listRegions(shownPreview).join();
+      if (previousRegions !== undefined && previousRegions !== reviewedRegions) {
+        throw new Error("The regions have changed since your review. Check them above, and confirm again.");
+      }
+    },
+    onRefused: async () => {
+      reviewedRegions = undefined;
+      // The dialog shows a failure as the resource's error.
+      await preview.fetchCurrentValue().catch(() => undefined);
+    },
     getWarnings: () => preview.value?.warnings ?? [],
     createRequest: () => {
       // An absolute end and window, so that the event gets exactly the hard end that was shown.
       const { end, hard_end: hardEnd } = shownPreview;
       const windowSeconds = (Date.parse(hardEnd) - Date.parse(end)) / 1000;
-      const body = { ...request, duration_s: undefined, end, restore_window_s: windowSeconds };
+      const body = {
+        ...request,
+        duration_s: undefined,
+        end,
+        restore_window_s: windowSeconds,
+        expected_regions: listRegions(shownPreview),
+      };
       return { method: "POST", path: "v1/events", body };
     },
     onCommitted: ({ event }) => event && location.assign(createAddress("event", { event: event.event_id })),
   });
 }
 
+/** @param {Api.EventPreview} preview */
+function listRegions(preview) {
+  return preview.regions.map(({ region }) => region).sort();
+}
+
 /**
  * @param {Context} context
  * @param {Api.EventPreview} preview
+ * @param {Api.EventRequest} request
  */
-export function renderPreviewSummary(context, preview) {
-  const regions = preview.regions.map(({ region }) => region);
+export function renderPreviewSummary(context, preview, { scope }) {
+  const regions = listRegions(preview);
+  const isQuoted = regions.length > 0;
+  const isRefused = !isQuoted || Boolean(scope?.regions ?? scope?.feeders ?? scope?.substations);
   const unreachableRegions = preview.unreachable_regions.join(", ");
   return [
     renderFigures([
       ["Target", formatTarget(preview.target_mw)],
-      ["Capacity", `${formatQuantity(preview.capacity_mw)} MW`, "for the whole event"],
-      ["Homes", formatEstimate(preview.home_count, 3), formatCount(preview.device_count, "device")],
+      ["Capacity", `${formatQuantity(isQuoted ? preview.capacity_mw : undefined)} MW`, "for the whole event"],
+      [
+        "Homes",
+        formatEstimate(isQuoted ? preview.home_count : undefined, 3),
+        isQuoted && formatCount(preview.device_count, "device"),
+      ],
       ["Duration", formatDuration(Date.parse(preview.end) - Date.parse(preview.start))],
+      ["Priority", String(preview.priority)],
     ]),
-    renderEventTimes(context, regions.length > 0 ? regions : preview.unreachable_regions, preview),
+    renderEventTimes(context, isQuoted ? regions : preview.unreachable_regions, preview),
     preview.capacity_caveat && renderCallout("warning", preview.capacity_caveat),
-    preview.shortfall_mw > 0 &&
+    isQuoted &&
+      preview.shortfall_mw > 0 &&
       renderCallout("warning", `Capacity is ${formatQuantity(preview.shortfall_mw)} MW short of the target.`),
-    unreachableRegions && renderCallout("critical", `Cut off, and left out of the event: ${unreachableRegions}.`),
+    unreachableRegions &&
+      renderCallout(
+        "critical",
+        `Cut off, ${isRefused ? "so the event cannot be created" : "and left out of the event"}: ${unreachableRegions}.`,
+      ),
   ];
 }
 
@@ -107,18 +146,18 @@ export function updatePreviewTimes(preview, request, nowMillis) {
  * @param {Context} context
  * @param {string} intent
  */
-function discardObsoleteSubmission({ unansweredSubmissions, monitor: { unfinishedEvents } }, intent) {
-  const submission = unansweredSubmissions.get(intent);
+function discardObsoleteSubmission({ submissions, monitor: { unfinishedEvents } }, intent) {
+  const submission = submissions.findSubmission(intent);
   const eventId = submission?.response?.event?.event_id;
   const isListNewer = submission && unfinishedEvents.getAgeMillis() < performance.now() - submission.responseMillis;
   const isRunning = unfinishedEvents.value?.some((event) => event.event_id === eventId && isDispatching(event.state));
   if (isListNewer && !isRunning) {
-    unansweredSubmissions.delete(intent);
+    submissions.releaseIntent(intent);
   }
 }
 
 /**
- * Covers a request that was sent from another tab, or before a reload.
+ * Covers a request that was sent from another tab.
  *
  * @param {Context} context
  * @param {Api.EventRequest} request

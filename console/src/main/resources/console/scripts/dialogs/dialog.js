@@ -29,15 +29,18 @@ import { renderForm } from "../views/forms.js";
  * @property {string} subject names the change in its outcome: "Cancel of E1"
  * @property {(values: FormValues) => ApiRequest} createRequest
  * @property {string} [intent] dialogs with equal intents repeat an unanswered request instead of creating another
+ * @property {boolean} [isPersistent] the intent also holds after a reload
  * @property {TimeZone} [timeZone] of the times in its messages
  * @property {boolean} [isStop] the change only releases devices, so its button has the focus
  * @property {Refreshable} [resource] refreshed while the dialog is open
  * @property {() => string[]} [getWarnings] the guards' warnings, if they are known beforehand
  * @property {() => Promise<void>} [checkPrecondition] if it rejects, no new request is sent
+ * @property {() => Promise<void>} [onRefused] updates the details, before the operator can confirm again
  * @property {(response: Api.OperationResponse) => void} [onCommitted]
  */
 
 const OVERDUE_ANSWER_MILLIS = 2000;
+const CLOCK_RESOLUTION_MILLIS = 5;
 
 /**
  * Opens a form. It keeps its input if `onSubmit` rejects, or if the operator goes back from the confirmation.
@@ -97,10 +100,10 @@ export function openChangeDialog(context, change, onBack) {
   const dialog = document.createElement("dialog");
   const { timeZone = context.timeZone } = change;
   // Any other change is idempotent in itself, and an old key would replay a stop instead of stopping what runs now.
-  const submissions = change.intent ? context.unansweredSubmissions : new Map();
-  let intent = change.intent ?? "";
-  /** @type {Submission | undefined} */
-  let submission = submissions.get(intent);
+  const { submissions } = context;
+  const dialogId = crypto.randomUUID();
+  let intent = change.intent ?? dialogId;
+  let submission = submissions.findSubmission(intent);
   /** @type {number | undefined} */
   let sendingSinceMillis;
   let hasSent = false;
@@ -112,8 +115,8 @@ export function openChangeDialog(context, change, onBack) {
   /** @param {FormValues} values */
   const sendChange = async (values) => {
     const request = change.createRequest(values);
-    intent = change.intent ?? JSON.stringify(request);
-    submission = submissions.get(intent);
+    intent = change.intent ?? dialogId + JSON.stringify(request);
+    submission = submissions.findSubmission(intent);
     if (!submission) {
       const body = getWarnings().length > 0 ? { ...request.body, confirm: true } : request.body;
       await change.checkPrecondition?.();
@@ -121,13 +124,16 @@ export function openChangeDialog(context, change, onBack) {
         return;
       }
       submission = new Submission(context, { ...request, body }, change.subject, timeZone);
-      submissions.set(intent, submission);
+      submissions.bindIntent(intent, submission, change.isPersistent === true);
     }
-    await submission.sendRequest();
+    const completion = submission.sendRequest();
+    context.monitor.unfinishedEvents.refreshValue(true);
+    await completion;
+    if (!submission.response && !submission.isOutstanding()) {
+      submissions.releaseIntent(intent);
+      await change.onRefused?.();
+    }
     hasSent = true;
-    if (!submission.response && !submission.isUnknown) {
-      submissions.delete(intent);
-    }
   };
 
   /** Runs before each rendering, because the notice may also learn the outcome. */
@@ -135,8 +141,11 @@ export function openChangeDialog(context, change, onBack) {
     if (!hasSent || !submission || submission.isUnknown || !dialog.open) {
       return;
     }
-    submissions.delete(intent);
-    if (submission.response) {
+    submissions.releaseIntent(intent);
+    if (change.intent && submission.response?.stopped_event_state) {
+      preconditionError = `${submission.describeOutcome()} Confirm again to create a new event.`;
+      submission = undefined;
+    } else if (submission.response) {
       dialog.close("committed");
       change.onCommitted?.(submission.response);
     } else if (submission.error?.hasType("confirmation-required")) {
@@ -166,7 +175,11 @@ export function openChangeDialog(context, change, onBack) {
   const renderContent = () => {
     handleOutcome();
     const isSending = sendingSinceMillis !== undefined;
-    const isOverdue = performance.now() - (sendingSinceMillis ?? Infinity) > OVERDUE_ANSWER_MILLIS;
+    const sendingMillis = performance.now() - (sendingSinceMillis ?? Infinity);
+    // A node that has answered a poll since is waiting for a region.
+    const isOverdue =
+      sendingMillis > OVERDUE_ANSWER_MILLIS &&
+      context.monitor.unfinishedEvents.getAgeMillis() > sendingMillis + CLOCK_RESOLUTION_MILLIS;
     const errorText = preconditionError || (!isSending && submission?.error && submission.describeOutcome());
     const warnings = getWarnings().map((warning) => localizeMessage(warning, timeZone));
     return renderForm("stack", submitForm, [
@@ -174,10 +187,11 @@ export function openChangeDialog(context, change, onBack) {
       html.div({ class: "stack" }, change.renderDetails(isOverdue || submission?.isUnknown === true)),
       warnings.length > 0 && renderGuard(warnings),
       errorText && renderCallout("critical", errorText),
-      renderActions(dialog, change, isSending, submissions.has(intent)),
+      submission?.isOutstanding() && html.p({ class: "muted" }, "Leaving this dialog does not withdraw the request."),
+      renderActions(dialog, change, isSending, submissions.findSubmission(intent) !== undefined),
     ]);
   };
-  showDialog(context, dialog, change.title, renderContent, change.resource);
+  showDialog(context, dialog, change.title, renderContent, change.resource, () => submission);
   dialog.addEventListener("close", () => dialog.returnValue !== "committed" && onBack?.());
 }
 
@@ -190,7 +204,7 @@ export function openChangeDialog(context, change, onBack) {
 function renderActions(dialog, { isStop, confirmLabel }, isSending, isRetry) {
   return html.div(
     { class: "actions" },
-    html.button({ type: "button", autofocus: !isStop, onclick: () => dialog.close() }, "Back"),
+    html.button({ type: "button", autofocus: !isStop, onclick: () => dialog.close() }, isSending ? "Close" : "Back"),
     html.button(
       { class: isStop ? "danger" : "primary", autofocus: isStop, "aria-disabled": isSending && "true" },
       isSending ? "Sending…" : isRetry ? "Retry" : confirmLabel,
@@ -218,13 +232,21 @@ function renderGuard(warnings) {
  * @param {string} title
  * @param {() => Child} renderContent
  * @param {Refreshable} [resource]
+ * @param {() => Submission | undefined} [getSubmission] returns the change whose state the dialog shows
  */
-function showDialog(context, dialog, title, renderContent, resource) {
-  const entry = { renderDialog: () => patchChildren(dialog, renderContent()), resource };
+function showDialog(context, dialog, title, renderContent, resource, getSubmission) {
+  const entry = { renderDialog: () => patchChildren(dialog, renderContent()), resource, getSubmission };
   dialog.ariaLabel = title;
   dialog.onclose = () => {
     context.openDialogs.delete(entry);
     dialog.remove();
+    context.renderConsole();
+  };
+  // The key that opened the dialog must not also confirm it.
+  dialog.onkeydown = (event) => {
+    if (event.repeat && event.key === "Enter") {
+      event.preventDefault();
+    }
   };
   context.openDialogs.add(entry);
   document.body.append(dialog);

@@ -1,25 +1,44 @@
 /** @file The times of an event in each of its regions' zones, for a confirmation. */
 
 import { html } from "../core/dom.js";
-import { formatNames } from "../core/format.js";
-import { renderTable } from "../views/components.js";
+import { formatDuration, formatNames } from "../core/format.js";
+import { CLOCK_TOLERANCE_MILLIS, getEarliestBeginMillis, getRampInStartMillis } from "../model/event-schedule.js";
+import { renderCallout, renderTable } from "../views/components.js";
 
 /** @import { Context } from "../core/context.js" */
 
 /**
+ * Renders `times`, and warns if devices are curtailed before the start.
+ *
  * @param {Context} context
  * @param {string[]} regions
- * @param {{ start: string, end: string, hard_end: string }} times
+ * @param {{ start: string, end: string, hard_end: string, ramp_in_s: number }} times
  */
 export function renderEventTimes(context, regions, times) {
   const zones = [...Map.groupBy(regions, (region) => context.getTimeZone(region).id)].map(([id, names]) => ({
     label: [id, html.small(formatNames("region", names))],
     timeZone: context.getTimeZone(names[0] ?? ""),
   }));
-  return renderTable("Times", zones, [
+  const nowMillis = context.getNowMillis();
+  const isScheduled = Date.parse(times.start) > nowMillis + CLOCK_TOLERANCE_MILLIS;
+  const beginMillis = getEarliestBeginMillis(times);
+  const table = renderTable("Times", zones, [
     ["Time zone", (zone) => zone.label],
+    isScheduled && [
+      "Earliest curtailment",
+      (zone) => html.strong(beginMillis > nowMillis ? zone.timeZone.formatDateTime(beginMillis) : "Now"),
+    ],
     ["Start", (zone) => zone.timeZone.formatDateTime(times.start)],
     ["End", (zone) => zone.timeZone.formatDateTime(times.end)],
     ["Hard end", (zone) => html.strong(zone.timeZone.formatDateTime(times.hard_end))],
   ]);
+  const rampIn = `The ramp-in of ${formatDuration(times.ramp_in_s * 1000)}`;
+  return [
+    table,
+    isScheduled &&
+      times.ramp_in_s > 0 &&
+      (getRampInStartMillis(times) > nowMillis
+        ? renderCallout("neutral", `${rampIn} curtails devices before the start.`)
+        : renderCallout("warning", `${rampIn} includes the present time, so devices are curtailed from now on.`)),
+  ];
 }

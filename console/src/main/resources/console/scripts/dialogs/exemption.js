@@ -2,8 +2,8 @@
 
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
-import { formatConstant, formatCoverage } from "../core/format.js";
-import { renderProperties } from "../views/components.js";
+import { formatConstant, formatCoverage, formatNumber } from "../core/format.js";
+import { renderCallout, renderProperties } from "../views/components.js";
 import { renderField, renderSelect, TEXT_INPUT, TIME_INPUT } from "../views/forms.js";
 import { openChangeDialog, openFormDialog } from "./dialog.js";
 
@@ -46,6 +46,9 @@ export function openExemptionDialog(context, { deviceId, homeId, region } = {}) 
       if (!request.device_ids?.length && !request.home_ids?.length) {
         throw new Error("Give at least one device ID or home ID.");
       }
+      if (!request.reason) {
+        throw new Error("Give a reason.");
+      }
       return {
         title: "Exempt from curtailment?",
         renderDetails: () => [
@@ -74,10 +77,20 @@ export function openExemptionDialog(context, { deviceId, homeId, region } = {}) 
  */
 export function openRemovalDialog(context, exemption) {
   const path = encodePath`v1/exemptions/${exemption.exemption_id}`;
+  const subjectCount = (exemption.home_count ?? 0) + (exemption.device_count ?? 0);
   openChangeDialog(context, {
     title: `Remove ${exemption.exemption_id}?`,
     renderDetails: () => [
-      html.p("Its devices can then be curtailed again, also by an event that is running now."),
+      html.p(
+        `Its devices${context.isCenter ? "" : ` in ${context.session.site}`} can then be curtailed again, also by an event that is running now, `,
+        "unless another exemption or opt-out covers them.",
+        !context.isCenter && " Its devices in other regions stay covered.",
+      ),
+      subjectCount > 1 &&
+        renderCallout(
+          "warning",
+          `This removes it for all ${formatNumber(subjectCount)} homes and devices that it names.`,
+        ),
       renderProperties([
         ["Kind", formatConstant(exemption.kind)],
         ["Covers", formatCoverage(exemption)],

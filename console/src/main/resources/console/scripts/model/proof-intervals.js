@@ -55,3 +55,15 @@ export function listProofIntervals(
     })
     .filter(({ period, meteredWh }) => period === "Event" || meteredWh !== undefined);
 }
+
+/**
+ * Returns whether an interval of the rebound period had ended when the version was published.
+ *
+ * @param {Api.RegionalManifest} manifest
+ */
+export function hasReboundInterval({ published_at: publishedAt, parameters }) {
+  const intervalCount = (parameters.event?.ramp_out_interval_count ?? 0) + 1;
+  return (
+    Date.parse(publishedAt) >= Date.parse(parameters.window_end) + intervalCount * parameters.interval_seconds * 1000
+  );
+}

@@ -36,7 +36,11 @@ export async function fetchRowChanges(api, base, version, previous) {
     /** @type {Api.ResultResponsesChanges} */
     const page = await api.readJson(`${getVersionPath(manifest)}/pages/${index}/changes?base_version=${baseVersion}`);
     changes = [...changes, ...page.changes.map((change) => ({ ...change, region: manifest.region }))]
-      .sort((first, second) => Math.abs(computeDifferenceWh(second)) - Math.abs(computeDifferenceWh(first)))
+      .sort(
+        (first, second) =>
+          Math.abs(computeDifferenceWh(second)) - Math.abs(computeDifferenceWh(first)) ||
+          Math.abs(computeRampDifferenceWh(second)) - Math.abs(computeRampDifferenceWh(first)),
+      )
       .slice(0, MAX_CHANGE_COUNT);
     changeCount += page.changes.length;
     readPageCount++;
@@ -67,4 +71,14 @@ export function getVersionPath(manifest) {
  */
 export function findVersion(versions, number) {
   return number === null ? versions.at(-1) : versions.find(({ event }) => event.manifest.version === Number(number));
+}
+
+/** @param {{ before?: { ramps?: Api.RampShed }, after: { ramps?: Api.RampShed } }} change of a row or of totals */
+export function computeRampDifferenceWh({ before, after }) {
+  return sumRampsWh(after.ramps) - sumRampsWh(before?.ramps);
+}
+
+/** @param {Api.RampShed | undefined} ramps */
+export function sumRampsWh(ramps) {
+  return ramps ? ramps.ramp_in_shed_wh + ramps.ramp_out_shed_wh : 0;
 }

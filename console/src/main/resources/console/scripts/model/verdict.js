@@ -8,12 +8,13 @@ import {
   formatQuantity,
   sumValues,
 } from "../core/format.js";
+import { CLOCK_TOLERANCE_MILLIS, getEarliestBeginMillis, getRampInStartMillis } from "./event-schedule.js";
 import { getRoundTimeoutMillis, isDispatching } from "./round-history.js";
 
 /** @import { Tone } from "../core/context.js" */
 /** @import { LiveEvent } from "./monitor.js" */
 
-/** @typedef {{ tone: Tone, headline: string, detail: string }} Verdict */
+/** @typedef {{ tone: Tone, headline: string, detail: string, isFinished?: boolean }} Verdict */
 
 /** The deviation from the target that the controller is designed to keep. */
 const TOLERANCE_FRACTION = 0.02;
@@ -21,8 +22,6 @@ const TOLERANCE_FRACTION = 0.02;
 const LARGE_FRACTION = 0.1;
 /** The time in which the first round's commands are expected to arrive. A deficit until then is not an alarm. */
 const RAMP_UP_MILLIS = 60_000;
-/** The estimate of the node's time lags by the latency of one response. */
-const CLOCK_TOLERANCE_MILLIS = 1000;
 
 /**
  * Returns the half-width of the 95% interval of the summed shed. The regions' errors are independent.
@@ -36,16 +35,21 @@ export function computeMarginMw(status) {
 /**
  * Names an event's state. A cancelled event is not "Cancelled" while it may still curtail devices.
  *
- * @param {Pick<Api.EventSummary, "state" | "hard_end">} event
+ * @param {Pick<Api.EventSummary, "state" | "start" | "ramp_in_s" | "hard_end">} event
  * @param {boolean} isPending whether a region follows an older revision than the one that `event` describes
  * @param {number} nowMillis
  * @returns {{ tone: Tone, headline: string }}
  */
-export function describeState({ state, hard_end: hardEnd }, isPending, nowMillis) {
+export function describeState(event, isPending, nowMillis) {
+  const { state, hard_end: hardEnd } = event;
+  if (state === "scheduled" && event.ramp_in_s > 0 && getRampInStartMillis(event) <= nowMillis) {
+    return { tone: "warning", headline: "Ramp-in" };
+  }
   if (!isDispatching(state) && isPending) {
     return { tone: "critical", headline: state === "cancelled" ? "Cancel pending" : "End pending" };
   }
-  return state === "cancelled" && Date.parse(hardEnd) - nowMillis > CLOCK_TOLERANCE_MILLIS
+  const mayHaveBegun = getEarliestBeginMillis(event) <= nowMillis;
+  return state === "cancelled" && mayHaveBegun && Date.parse(hardEnd) - nowMillis > CLOCK_TOLERANCE_MILLIS
     ? { tone: "warning", headline: "Cancel ramp" }
     : { tone: "neutral", headline: formatConstant(state) };
 }
@@ -66,9 +70,16 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   }
   const state = describeState(event, status.pending_regions.length > 0, nowMillis);
   if (state.tone === "critical") {
-    return { ...state, detail: `Devices in ${status.pending_regions.join(", ")} may still be curtailed.` };
+    const regions = status.pending_regions.join(", ");
+    const beginDelayMillis = getEarliestBeginMillis(event) - nowMillis;
+    const detail =
+      beginDelayMillis > 0
+        ? `Unless the cancel reaches ${regions} within ${formatDuration(beginDelayMillis)}, devices there may be curtailed.`
+        : `Devices in ${regions} may still be curtailed.`;
+    return { ...state, detail };
   }
-  if (state.tone === "warning" || event.state === "restoring") {
+  const mayHaveDevices = status.assigned_count + status.unreachable_regions.length > 0;
+  if ((event.state === "cancelled" && state.tone === "warning" && mayHaveDevices) || event.state === "restoring") {
     return {
       ...state,
       detail: `Every device returns within ${formatDuration(Date.parse(event.hard_end) - nowMillis)}.`,
@@ -77,7 +88,7 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
   switch (event.state) {
     case "scheduled":
       return {
-        tone: status.assigned_count + status.unreachable_regions.length > 0 ? "warning" : "neutral",
+        tone: mayHaveDevices ? "warning" : "neutral",
         headline: status.assigned_count > 0 ? "Ramping up" : "Scheduled",
         detail: `Starts in ${formatDuration(Date.parse(event.start) - nowMillis)}.`,
       };
@@ -166,18 +177,37 @@ function compareWithTarget(status, nowMillis) {
   };
 }
 
+/**
+ * Returns the regions in which a running event was cancelled locally, or ended before an extension arrived.
+ *
+ * @param {Api.EventStatus} status
+ */
+export function listClosedRegions({ event, regions }) {
+  const stoppedRegions = regions.filter((region) => !isDispatching(region.state)).map(({ region }) => region);
+  return [...new Set([...event.locally_cancelled_regions, ...stoppedRegions])].sort();
+}
+
 /** @param {Api.EventStatus} status */
-function explainShortfall({ event, regions, shortfall_mw: shortfallMw }) {
-  const cancelled = regions.filter((region) => region.is_cancelled_locally).map(({ region }) => region);
-  const cancelledMw = sumValues(cancelled, (region) => event.shares_mw[region]);
+function explainShortfall(status) {
+  const { event, regions, shortfall_mw: shortfallMw } = status;
+  const closed = listClosedRegions(status);
+  const ended = closed.filter((name) => regions.some(({ region, state }) => region === name && state !== "cancelled"));
+  const cancelled = closed.filter((name) => !ended.includes(name));
+  // An amend does not scale a closed share, so the part of the target that no region has is the remainder.
+  const openMw = sumValues(Object.entries(event.shares_mw), ([name, shareMw]) => (closed.includes(name) ? 0 : shareMw));
+  const closedMw = closed.length > 0 ? event.target_mw - openMw : 0;
+  const causes = [
+    cancelled.length > 0 && `was cancelled locally in ${cancelled.join(", ")}`,
+    ended.length > 0 && `had ended in ${ended.join(", ")} before the extension arrived`,
+  ];
   const withheldMw = sumValues(regions, (region) =>
     region.alarms.includes("command_limit") ? region.shortfall_mw : 0,
   );
-  const missingMw = shortfallMw - cancelledMw - withheldMw;
+  const missingMw = shortfallMw - closedMw - withheldMw;
   /** @param {number} megawatts */
   const formatPower = (megawatts) => `${formatQuantity(megawatts, event.target_mw)} MW`;
   return [
-    cancelled.length > 0 && `${formatPower(cancelledMw)} was cancelled locally in ${cancelled.join(", ")}.`,
+    closed.length > 0 && `${formatPower(closedMw)} ${causes.filter(Boolean).join(", or ")}.`,
     withheldMw > 0 && `The limit on commanded load withholds ${formatPower(withheldMw)}.`,
     Math.round(missingMw * 1000) > 0 && `Capacity is ${formatPower(missingMw)} short.`,
   ].filter(Boolean);
@@ -190,12 +220,18 @@ function explainShortfall({ event, regions, shortfall_mw: shortfallMw }) {
 function assessFinishedEvent(status) {
   const headline = status.event.state === "ended" ? "Ended" : "Cancelled";
   if (status.unreachable_regions.length > 0) {
-    return { tone: "warning", headline, detail: `No answer from ${status.unreachable_regions.join(", ")}.` };
+    return {
+      tone: "warning",
+      headline,
+      isFinished: true,
+      detail: `No answer from ${status.unreachable_regions.join(", ")}.`,
+    };
   }
   const openCount = sumValues(status.regions, (region) => region.assigned_count + region.unconfirmed_release_count);
   return {
     tone: "neutral",
     headline,
+    isFinished: true,
     detail: `${openCount > 0 ? `${formatCount(openCount, "device")} yet to confirm` : "Every device has confirmed"} the release.`,
   };
 }

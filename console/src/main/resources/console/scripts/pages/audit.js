@@ -65,7 +65,7 @@ export function createAuditPage(context, parameters) {
             ["Time", (entry) => context.timeZone.formatDateTime(entry.time)],
             ["Site", (entry) => ("site" in entry ? entry.site : context.session.site)],
             ["Principal", (entry) => entry.principal],
-            ["Action", (entry) => formatConstant(entry.action)],
+            ["Action", renderAction],
             ["Subject", (entry) => renderSubject(context, entry, search), "wrap"],
             ["Detail", renderDetail, "wrap"],
             context.hasPermission("read_exemption_reasons") && ["Hash", (entry) => renderHash(entry.hash)],
@@ -108,4 +108,15 @@ function renderDetail(entry) {
       ? html.details({ "data-key": hash }, html.summary(html.code(`${detail.slice(0, 60)}…`)), html.code(detail))
       : html.code(detail),
   ];
+}
+
+/**
+ * An exemption and an opt-out share one action, and differ in its arguments.
+ *
+ * @param {Api.AuditEntry | Api.LocalAuditEntry} entry
+ */
+function renderAction(entry) {
+  const isOptOut =
+    entry.action === "add_exemption" && "detail" in entry && entry.detail.startsWith('{"kind":"opt_out"');
+  return [formatConstant(entry.action), isOptOut && html.small("Kind: opt-out")];
 }

@@ -16,7 +16,7 @@ import {
   renderResource,
   renderTable,
 } from "../views/components.js";
-import { createStateColumns, renderDeviceSearch } from "../views/device-state.js";
+import { createStateColumns, hasMovedAway, renderDeviceSearch } from "../views/device-state.js";
 import { renderExemptionTable } from "./exemptions.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -56,15 +56,16 @@ function renderDevice(context, device) {
   const { live, region } = device;
   const exemptDevice = () => openExemptionDialog(context, { deviceId: device.device_id, region });
   const exemptHome = () => openExemptionDialog(context, { homeId: device.home_id, region });
+  const unknownText = hasMovedAway(device)
+    ? `Moved to ${device.destination_region}. Its state is known there and at the center.`
+    : `Unknown: region ${region} is cut off, or does not have the device.`;
   const canExempt = context.hasPermission("add_exemptions") && device.enrollment !== "removed";
   return [
     html.div(
       { class: "columns" },
       renderPanel(
         "Live state",
-        live
-          ? renderLiveState(context, device, live)
-          : renderCallout("warning", `Unknown: region ${region} is cut off, or does not have the device.`),
+        live && !hasMovedAway(device) ? renderLiveState(context, device, live) : renderCallout("warning", unknownText),
         canExempt && [
           renderButton("Exempt device…", exemptDevice),
           device.home_id && renderButton("Exempt home…", exemptHome),
@@ -72,7 +73,11 @@ function renderDevice(context, device) {
       ),
       renderPanel("Enrollment", renderEnrollment(device)),
     ),
-    live?.exemptions && renderPanel("Exemptions and opt-outs", renderExemptionTable(context, live.exemptions, false)),
+    live?.exemptions &&
+      renderPanel(
+        "Exemptions and opt-outs",
+        renderExemptionTable(context, live.exemptions, false, { devices: [device] }),
+      ),
     live &&
       renderPanel("Commands, newest first", [
         live.missing_history_regions.length > 0 &&

@@ -17,11 +17,13 @@ import { PagedList } from "../views/paged-list.js";
  */
 export function createDevicesPage(context, parameters) {
   const search = parameters.get("search") ?? "";
+  // A browser removes these segments from a path.
+  const isPathSegment = !["", ".", ".."].includes(search);
   const address = location.hash;
   /** @type {PagedList<Api.DeviceDetails>} */
   const devices = new PagedList(context, encodePath`v1/devices?limit=50&search=${search}`, Infinity);
   const lookup = context.createResource(async () => {
-    const [pageName, otherPageName] = search ? await findExactMatches(context, search) : [];
+    const [pageName, otherPageName] = isPathSegment ? await findExactMatches(context, search) : [];
     if (pageName && !otherPageName && location.hash === address) {
       location.replace(createAddress(pageName, { [pageName]: search }));
     } else {

@@ -78,7 +78,7 @@ function renderRegions(context, status) {
         !live && (shareMw === undefined ? renderBadge("warning", "Left out") : renderBadge("critical", "Cut off")),
         live?.is_cancelled_locally || status.event.locally_cancelled_regions.includes(name)
           ? renderBadge("warning", "Cancelled locally")
-          : live && renderEventState(context, { ...status.event, state: live.state }, []),
+          : live && renderRegionState(context, status.event, live),
         status.pending_regions.includes(name) && renderBadge("warning", "Pending"),
       ],
     ],
@@ -155,4 +155,16 @@ function renderRounds(context, { status: { event }, history }, showsChangesOnly,
 /** @param {Api.RoundStatus} round */
 function changesDevices(round) {
   return round.added_count + round.released_count > 0;
+}
+
+/**
+ * The event's hard end is that of its last region, so a region without devices is in no ramp before it.
+ *
+ * @param {Context} context
+ * @param {Api.EventSummary} event
+ * @param {Api.RegionEventStatus} region
+ */
+function renderRegionState(context, event, { state, assigned_count: assignedCount }) {
+  const hardEnd = assignedCount > 0 ? event.hard_end : new Date(context.getNowMillis()).toISOString();
+  return renderEventState(context, { ...event, state, hard_end: hardEnd }, []);
 }

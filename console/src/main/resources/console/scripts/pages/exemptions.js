@@ -7,6 +7,7 @@ import { openExemptionDialog, openRemovalDialog } from "../dialogs/exemption.js"
 import {
   renderBadge,
   renderButton,
+  renderCallout,
   renderLink,
   renderPageHeader,
   renderPanel,
@@ -17,6 +18,7 @@ import { renderSubjectLinks } from "../views/links.js";
 import { PagedList } from "../views/paged-list.js";
 
 /** @import { Context, Page } from "../core/context.js" */
+/** @import { TimeZone } from "../core/time-zone.js" */
 
 /**
  * @param {Context} context
@@ -39,7 +41,7 @@ export function createExemptionsPage(context, parameters) {
       ),
       renderPanel(
         context.isCenter ? "All regions" : `Region ${context.session.site}`,
-        exemptions.renderList((items) => renderExemptionTable(context, items, true, search)),
+        exemptions.renderList((items) => renderExemptionTable(context, items, true, { search })),
         renderSearchForm("Home, device or text", { name: "search", value: search }, "Search", "exemptions"),
       ),
     ],
@@ -50,21 +52,61 @@ export function createExemptionsPage(context, parameters) {
  * @param {Context} context
  * @param {Api.Exemption[]} exemptions
  * @param {boolean} hasSubjects false for those in a device's status, which name neither devices nor an origin
+ * @param {{ search?: string, devices?: Api.DeviceDetails[] }} [subject] what the list was selected by
+ */
+export function renderExemptionTable(context, exemptions, hasSubjects, { search, devices = [] } = {}) {
+  const timeZone = devices[0] ? context.getTimeZone(devices[0].region) : context.timeZone;
+  const optedOutIds = devices.filter(({ live }) => live?.is_opted_out_locally).map((device) => device.device_id);
+  const unlistedIds = devices
+    .flatMap(({ live }) => live?.exemptions ?? [])
+    .map((item) => item.exemption_id)
+    .filter((id) => !exemptions.some((item) => item.exemption_id === id));
+  const unsettledRegions = (context.isCenter && hasSubjects ? (context.monitor.health.value?.regions ?? []) : [])
+    .filter((region) => region.state !== "ready" || region.pending_change_count > 0)
+    .map(({ region }) => region);
+  const notes = [
+    optedOutIds.length > 0 && `Opted out at the device: ${optedOutIds.join(", ")}.`,
+    unlistedIds.length > 0 &&
+      `In force in the region, whose removal is pending or which the center has yet to merge: ${[...new Set(unlistedIds)].join(", ")}.`,
+    unsettledRegions.length > 0 &&
+      `This is the center's list. Other exemptions may be in force in ${unsettledRegions.join(", ")}, such as one whose removal is pending.`,
+  ].filter(Boolean);
+  return [
+    html.div(notes.map((note) => renderCallout("warning", note))),
+    (exemptions.length > 0 || notes.length === 0) &&
+      renderExemptions(context, exemptions, hasSubjects, timeZone, search),
+  ];
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.Exemption} exemption
+ */
+function renderExemptionState({ monitor }, { pending_regions: regions, event_id: eventId }) {
+  if (eventId && monitor.unfinishedEvents.value?.every((event) => event.event_id !== eventId)) {
+    return renderBadge("neutral", "Event not running");
+  }
+  return regions ? renderBadge("warning", `Pending in ${regions.join(", ")}`) : renderBadge("good", "In force");
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.Exemption[]} exemptions
+ * @param {boolean} hasSubjects
+ * @param {TimeZone} timeZone
  * @param {string} [search]
  */
-export function renderExemptionTable(context, exemptions, hasSubjects, search) {
-  const { timeZone } = context;
+function renderExemptions(context, exemptions, hasSubjects, timeZone, search) {
   return renderTable("Exemptions", exemptions, [
     ["ID", ({ exemption_id: id }) => renderLink(html.code(id), "audit", { search: id })],
-    [
-      "State",
-      ({ pending_regions: regions }) =>
-        regions ? renderBadge("warning", `Pending in ${regions.join(", ")}`) : renderBadge("good", "In force"),
-    ],
+    ["State", (item) => renderExemptionState(context, item)],
     ["Kind", (item) => formatConstant(item.kind) + (item.event_id ? ` of ${item.event_id}` : "")],
     hasSubjects && ["Covers", (item) => renderSubjectLinks(item, search), "wrap"],
     context.hasPermission("read_exemption_reasons") && ["Reason", (item) => item.reason, "wrap"],
-    ["Until", (item) => (item.until ? timeZone.formatDateTime(item.until) : "No end")],
+    [
+      "Until",
+      (item) => (item.until ? timeZone.formatDateTime(item.until) : item.event_id ? "The event's end" : "No end"),
+    ],
     hasSubjects && [
       "Added",
       (item) => [

@@ -50,7 +50,11 @@ export function createHomePage(context, parameters) {
           context.hasPermission("add_exemptions") &&
             renderButton("Exempt home…", () => openExemptionDialog(context, { homeId, region: devices[0]?.region })),
         ),
-        exemptions && renderPanel("Exemptions and opt-outs", renderExemptionTable(context, exemptions, true, homeId)),
+        exemptions &&
+          renderPanel(
+            "Exemptions and opt-outs",
+            renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
+          ),
       ]),
     ],
   };

@@ -4,6 +4,7 @@ import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatDuration, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
 import { openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
+import { EventCatalog } from "../model/event-catalog.js";
 import {
   renderButton,
   renderCallout,
@@ -13,6 +14,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import {
+  FormValues,
   MAX_DURATION_MINUTES,
   RAMP_INPUT,
   renderCheckboxes,
@@ -25,13 +27,15 @@ import {
 
 /** @import { Context, Page } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
-/** @import { FormValues } from "../views/forms.js" */
 
 /** A preview costs each region a pass over its devices, so it is repeated only while its confirmation is open. */
 const PREVIEW_INTERVAL_MILLIS = 30_000;
 
 /** @type {Api.DeviceDetails["device_type"][]} */
 const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
+
+/** @type {Map<string, FormValues | undefined>} the input by entry of the browser's history, for Back and Forward */
+const draftsByEntry = new Map();
 
 /**
  * @param {Context} context
@@ -40,11 +44,23 @@ const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
 export function createNewEventPage(context) {
   /** @type {{ request?: Api.EventRequest, preview?: Resource<Api.EventPreview>, error?: Error }} */
   let state = {};
+  /** @type {string} */
+  const entryId = history.state?.entryId ?? crypto.randomUUID();
+  history.replaceState({ entryId }, "");
+  let draft = draftsByEntry.get(entryId);
 
   /** An edit discards the preview, so that the event that is created is always the one that the form shows. */
   const discardPreview = () => {
     state = {};
     context.renderConsole();
+  };
+
+  /** @param {Event} event */
+  const saveDraft = ({ target }) => {
+    const { form } = /** @type {HTMLInputElement} */ (target);
+    draft = form ? new FormValues(form) : draft;
+    draftsByEntry.set(entryId, draft);
+    discardPreview();
   };
 
   /** @param {FormValues} values */
@@ -55,6 +71,7 @@ export function createNewEventPage(context) {
     try {
       attempt.request = createRequest(context, values);
       context.renderConsole();
+      await checkEventId(context, attempt.request.event_id);
       attempt.preview = context.createResource(
         () => context.api.readJson("v1/event-previews", attempt.request),
         PREVIEW_INTERVAL_MILLIS,
@@ -73,7 +90,7 @@ export function createNewEventPage(context) {
         ["Preview", html.small({ "aria-live": "off" }, `quoted ${formatDuration(preview.getAgeMillis())} ago`)],
         html.div(
           { "aria-live": "off" },
-          renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis())),
+          renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis()), request),
         ),
         context.hasPermission("dispatch_events") &&
           renderButton("Create event…", () => openCreateDialog(context, request, preview), "primary"),
@@ -82,7 +99,9 @@ export function createNewEventPage(context) {
     const note = request ? "Asking the regions…" : "Enter a target and choose Preview. A preview commands no device.";
     return renderPanel(
       "Preview",
-      error ? renderCallout("critical", localizeMessage(error.message, context.timeZone)) : renderNote(note),
+      error
+        ? renderCallout("critical", localizeMessage(error.message, getFormTimeZone(context, draft)))
+        : renderNote(note),
     );
   };
 
@@ -93,8 +112,8 @@ export function createNewEventPage(context) {
       html.div(
         { class: "form-and-preview" },
         html.div(
-          { oninput: discardPreview },
-          renderPanel("Request", renderForm("field-grid panel-body", loadPreview, renderFields(context))),
+          { oninput: saveDraft },
+          renderPanel("Request", renderForm("field-grid panel-body", loadPreview, renderFields(context, draft))),
         ),
         html.div({ "aria-live": "polite" }, renderPreviewPanel()),
       ),
@@ -102,11 +121,44 @@ export function createNewEventPage(context) {
   };
 }
 
-/** @param {Context} context */
-function renderFields(context) {
+/**
+ * @param {Context} context
+ * @param {string | undefined} eventId
+ */
+async function checkEventId(context, eventId) {
+  const catalog = new EventCatalog(context.api);
+  await catalog.loadEvents(eventId ? [eventId] : []);
+  if (eventId && catalog.findEvent(eventId)) {
+    throw new Error(`The event ID ${eventId} is already in use.`);
+  }
+}
+
+/**
+ * Returns the zone of the first selected region.
+ *
+ * @param {Context} context
+ * @param {FormValues | undefined} values
+ */
+function getFormTimeZone(context, values) {
+  const [region] = values?.getCheckedValues("regions") ?? [];
+  return region ? context.getTimeZone(region) : context.timeZone;
+}
+
+/**
+ * @param {Context} context
+ * @param {FormValues | undefined} values the present input
+ */
+function renderFields(context, values) {
+  /**
+   * @param {string} label
+   * @param {Parameters<typeof renderField>[1] & { name: string }} attributes
+   * @param {string} [hint]
+   */
+  const renderInput = (label, attributes, hint) =>
+    renderField(label, values ? { ...attributes, value: values.getText(attributes.name) } : attributes, hint);
   return [
-    renderField("Target (MW)", { ...TARGET_INPUT, name: "target" }),
-    renderField("Duration (min)", {
+    renderInput("Target (MW)", { ...TARGET_INPUT, name: "target" }),
+    renderInput("Duration (min)", {
       type: "number",
       step: "any",
       name: "duration",
@@ -115,28 +167,30 @@ function renderFields(context) {
       value: 60,
       required: true,
     }),
-    renderField(`Start (${context.timeZone.id})`, { ...TIME_INPUT, name: "start" }, "Blank: now."),
-    renderField("Name", { ...TEXT_INPUT, name: "name" }),
+    renderInput(`Start (${getFormTimeZone(context, values).id})`, { ...TIME_INPUT, name: "start" }, "Blank: now."),
+    renderInput("Name", { ...TEXT_INPUT, name: "name" }),
     renderCheckboxes(
       "Regions",
       "regions",
       context.session.regions.map(({ region }) => [region, region]),
+      values?.getCheckedValues("regions"),
     ),
     renderCheckboxes(
       "Device types",
       "types",
       DEVICE_TYPES.map((type) => [type, formatConstant(type)]),
+      values?.getCheckedValues("types"),
     ),
-    renderField("Substations", { name: "substations" }, "Separated by commas. Blank: all."),
-    renderField("Feeders", { name: "feeders" }, "Separated by commas. Blank: all."),
-    renderField("Restore window (min)", { ...RAMP_INPUT, name: "window" }, "Blank: the default."),
-    renderField("Ramp-in (min)", { ...RAMP_INPUT, name: "ramp" }, "Before a scheduled start."),
-    renderField(
+    renderInput("Substations", { name: "substations" }, "Separated by commas. Blank: all."),
+    renderInput("Feeders", { name: "feeders" }, "Separated by commas. Blank: all."),
+    renderInput("Restore window (min)", { ...RAMP_INPUT, name: "window" }, "Blank: the default."),
+    renderInput("Ramp-in (min)", { ...RAMP_INPUT, name: "ramp" }, "Before a scheduled start."),
+    renderInput(
       "Priority",
       { type: "number", name: "priority", min: 0, max: 100 },
       "0 to 100. Blank: 50. From 90 it is an emergency, which may shrink the control group.",
     ),
-    renderField("Event ID", { name: "event" }, "Blank: generated."),
+    renderInput("Event ID", { name: "event" }, "Blank: generated."),
     html.button({ class: "primary" }, "Preview"),
   ];
 }
@@ -163,7 +217,7 @@ function createRequest(context, values) {
       device_types: types.length < DEVICE_TYPES.length ? types : undefined,
     },
     target_mw: values.getNumber("target") ?? 0,
-    start: start && context.timeZone.parseLocal(start),
+    start: start && getFormTimeZone(context, values).parseLocal(start),
     duration_s: values.getSeconds("duration"),
     restore_window_s: values.getSeconds("window"),
     ramp_in_s: values.getSeconds("ramp"),
@@ -174,11 +228,12 @@ function createRequest(context, values) {
 /**
  * @param {Context} context
  * @param {Api.EventPreview} preview
+ * @param {Api.EventRequest} request
  */
-function renderPreview(context, preview) {
+function renderPreview(context, preview, request) {
   const scale = preview.capacity_mw;
   return [
-    renderPreviewSummary(context, preview),
+    renderPreviewSummary(context, preview, request),
     preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
     renderTable("Shares", preview.regions, [
       ["Region", (quote) => html.strong(quote.region)],

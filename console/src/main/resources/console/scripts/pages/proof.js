@@ -5,6 +5,7 @@ import { html } from "../core/dom.js";
 import { formatConstant, formatNumber } from "../core/format.js";
 import { downloadFile } from "../core/navigation.js";
 import { checkProof } from "../model/proof-check.js";
+import { hasReboundInterval } from "../model/proof-intervals.js";
 import { findVersion, getVersionPath } from "../model/row-changes.js";
 import {
   renderBadge,
@@ -45,6 +46,8 @@ export function createProofPage(context, parameters) {
           version !== undefined &&
             renderLink(`Event ${eventId}, version ${version}`, "result", { event: eventId, version }),
         ),
+        (resource.error || Boolean(resource.value?.failedRegions.length)) &&
+          html.div(renderButton("Retry", () => resource.refreshValue(true))),
         renderResource(resource, (proofs) => [
           renderSupersededNotice(proofs.event.manifest, proofs.versions, "proof", { device: deviceId }),
           renderRegions(proofs),
@@ -140,7 +143,7 @@ function renderRow({ proof: { row }, manifest }) {
         row.ramps &&
           `${formatNumber(row.ramps.ramp_in_shed_wh)} Wh before the window, ${formatNumber(row.ramps.ramp_out_shed_wh)} Wh after`,
       ],
-      ["Rebound", `${formatNumber(row.rebound_wh)} Wh`],
+      ["Rebound", (row.rebound_wh !== 0 || hasReboundInterval(manifest)) && `${formatNumber(row.rebound_wh)} Wh`],
       [
         "Group",
         `${participant.treated ? "Selected" : "Control"}, stratum ${participant.stratum} of ${manifest.region}`,
@@ -165,7 +168,10 @@ function renderRow({ proof: { row }, manifest }) {
 function renderChecks({ checks }, { event, rows }) {
   const [device, ...otherRows] = rows.map(({ proof }) => proof);
   const content = { event_manifest: event.signed, device, other_regions: otherRows.length > 0 ? otherRows : undefined };
-  const fileName = `proof-${event.manifest.event_id}-v${event.manifest.version}.json`;
+  // The name is part of a shell command, so any other character is percent-encoded.
+  const fileName = encodeURIComponent(
+    `proof-${event.manifest.event_id}-v${event.manifest.version}-${device?.row.participant.device_id}.json`,
+  ).replace(/[!'()*~]/g, (character) => `%${character.charCodeAt(0).toString(16)}`);
   const saveProof = () => downloadFile(fileName, [JSON.stringify(content)]);
   return renderPanel(
     "Hashes, recomputed in this browser",
@@ -177,6 +183,7 @@ function renderChecks({ checks }, { event, rows }) {
       renderNote([
         "To check the signatures and recompute the shed, download the proof and run ",
         html.code(`gridshed results audit ${fileName} --public-key results-public.pem --newest-hash HASH`),
+        `, where HASH is that of version ${event.manifest.version}, obtained separately.`,
       ]),
     ],
     renderButton("Download proof", saveProof),

@@ -7,8 +7,9 @@ import { createAddress } from "../core/navigation.js";
 import { SLOW_INTERVAL_MILLIS } from "../core/resource.js";
 import { openFormDialog } from "../dialogs/dialog.js";
 import { EventCatalog } from "../model/event-catalog.js";
+import { hasReboundInterval } from "../model/proof-intervals.js";
 import { fetchRowsAsCsv } from "../model/result-rows.js";
-import { findVersion } from "../model/row-changes.js";
+import { findVersion, sumRampsWh } from "../model/row-changes.js";
 import {
   renderButton,
   renderCallout,
@@ -43,6 +44,9 @@ export function createResultPage(context, parameters) {
     const { versions } = await context.api.readJson(path);
     await catalog.loadEvents([eventId]);
     const selected = findVersion(versions, parameters.get("version"));
+    if (!selected && parameters.has("version")) {
+      throw new Error(`Event ${eventId} has no result version ${parameters.get("version")}.`);
+    }
     const base = parameters.has("base")
       ? findVersion(versions, parameters.get("base"))
       : versions.find(({ event }) => event.hash === selected?.event.manifest.previous_hash);
@@ -81,7 +85,7 @@ export function createResultPage(context, parameters) {
     const fileName = `${eventId}-${start?.slice(0, 10)}-version-${version?.event.manifest.version}.csv`;
     return renderPageHeader(
       ["Result of ", renderLink(event?.name ?? eventId, "event", { event: eventId })],
-      start && `${eventId} · started ${start}`,
+      start && `${eventId} · start ${start}`,
       [
         event &&
           version &&
@@ -133,13 +137,13 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
         ],
         [
           "Shed in ramps",
-          totals.ramps
-            ? `${formatKilowattHours(totals.ramps.ramp_in_shed_wh + totals.ramps.ramp_out_shed_wh)} kWh`
-            : UNKNOWN,
+          totals.ramps ? `${formatKilowattHours(sumRampsWh(totals.ramps))} kWh` : UNKNOWN,
           totals.ramps &&
             `${formatKilowattHours(totals.ramps.ramp_in_shed_wh)} before the window, ${formatKilowattHours(totals.ramps.ramp_out_shed_wh)} after`,
         ],
-        ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"],
+        totals.rebound_wh !== 0 || regions.some((regional) => hasReboundInterval(regional.manifest))
+          ? ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"]
+          : ["Rebound", UNKNOWN, "no interval after the event had ended"],
         ["Devices", formatNumber(totals.treated_count), "selected by any round"],
         ["Control group", formatNumber(totals.control_count), "never commanded"],
         ["Missing intervals", formatNumber(totals.missing_interval_count), "credited with no shed"],

@@ -2,6 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatDuration, formatNames } from "../core/format.js";
+import { renderButton } from "./components.js";
 
 /** @import { Context, Tone } from "../core/context.js" */
 /** @import { Child } from "../core/dom.js" */
@@ -13,6 +14,35 @@ export function renderAlerts(context) {
     context.monitor.isStale() && renderStaleAlert(context),
     regions.map((region) => renderRegionAlert(context, region)),
   ]);
+}
+
+/**
+ * Names each change that may take effect although it has no answer, unless the notice does.
+ *
+ * @param {Context} context
+ */
+export function renderOutstandingRequests(context) {
+  const { submissions, notice } = context;
+  return html.div(
+    { class: "outstanding-requests" },
+    submissions
+      .listOutstanding()
+      .filter((submission) => submission.updater !== notice?.updater)
+      .filter((submission) => ![...context.openDialogs].some((dialog) => dialog.getSubmission?.() === submission))
+      .map((submission) => {
+        const dismissSubmission = () => {
+          submissions.dismissSubmission(submission);
+          context.renderConsole();
+        };
+        return renderAlert(
+          "critical",
+          `${submission.subject}: no answer so far.`,
+          "The request cannot be withdrawn and may still take effect, also after a stop.",
+          `Sent ${formatDuration(context.getNowMillis() - submission.sentMillis)} ago`,
+          !submission.isSending() && renderButton("Stop checking", dismissSubmission, "small"),
+        );
+      }),
+  );
 }
 
 /**

@@ -12,7 +12,7 @@ const PHASE_LABELS = {
   active: "Curtailed",
   restore_window: "Curtailed, in the restore window",
   cancel_ramp: "Curtailed, in a cancel ramp",
-  release_unconfirmed: "Curtailed, release unconfirmed",
+  release_unconfirmed: "May be curtailed, release unconfirmed",
 };
 
 /**
@@ -43,11 +43,28 @@ export function renderDeviceSearch(search) {
 }
 
 /** @param {Api.DeviceDetails} device */
-function renderState({ live, region }) {
+function renderState(device) {
+  const { live, region } = device;
+  if (hasMovedAway(device)) {
+    return renderBadge("warning", `Unknown here: moved to ${device.destination_region}`);
+  }
   if (!live) {
     return renderBadge("warning", `Unknown: no state from ${region}`);
   }
-  return live.curtailment ? renderBadge("warning", PHASE_LABELS[live.curtailment.phase]) : "Normal operation";
+  const phase = live.curtailment?.phase;
+  if (!live.is_confirmed && phase !== "release_unconfirmed") {
+    return renderBadge("warning", phase ? "Unconfirmed: curtailment sent" : "Unconfirmed: no curtailment is commanded");
+  }
+  return phase ? renderBadge("warning", PHASE_LABELS[phase]) : "Normal operation";
+}
+
+/**
+ * Returns whether the answer is that of a region that the device has left, and so describes the past.
+ *
+ * @param {Api.DeviceDetails} device
+ */
+export function hasMovedAway(device) {
+  return device.enrollment === "removed" && device.destination_region !== undefined;
 }
 
 /**

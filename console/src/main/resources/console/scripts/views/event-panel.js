@@ -11,6 +11,7 @@ import {
 } from "../core/format.js";
 import { openAmendDialog } from "../dialogs/amend-event.js";
 import { openCancelDialog } from "../dialogs/cancel-events.js";
+import { getRampInStartMillis } from "../model/event-schedule.js";
 import { isDispatching } from "../model/round-history.js";
 import { assessEvent, computeMarginMw } from "../model/verdict.js";
 import { renderButton, renderCallout, renderFigures, renderLink, renderPanel, renderProperties } from "./components.js";
@@ -19,6 +20,7 @@ import { renderEventChart } from "./event-chart.js";
 /** @import { Context } from "../core/context.js" */
 /** @import { LiveEvent } from "../model/monitor.js" */
 /** @import { Resource } from "../core/resource.js" */
+/** @import { TimeZone } from "../core/time-zone.js" */
 
 /** @type {Record<Api.EventStatus["alarms"][number], string>} */
 const ALARM_DESCRIPTIONS = {
@@ -57,6 +59,7 @@ export function renderEventPanel(context, resource) {
           html.div({ class: `verdict ${verdict.tone}` }, html.strong(verdict.headline), html.p(verdict.detail)),
           renderMeasurement(context, status),
           renderProperties([
+            ...renderRampIn(event, timeZone, nowMillis),
             ["Start", timeZone.formatTime(event.start, nowMillis)],
             [
               event.state === "cancelled" ? "Planned end" : "End",
@@ -73,6 +76,16 @@ export function renderEventPanel(context, resource) {
     ],
     renderActions(context, resource, status),
   );
+}
+
+/**
+ * @param {Api.EventSummary} event
+ * @param {TimeZone} timeZone
+ * @param {number} nowMillis
+ * @returns {[string, string][]}
+ */
+function renderRampIn(event, timeZone, nowMillis) {
+  return event.ramp_in_s > 0 ? [["Ramp-in from", timeZone.formatTime(getRampInStartMillis(event), nowMillis)]] : [];
 }
 
 /** @param {Api.EventStatus} status */

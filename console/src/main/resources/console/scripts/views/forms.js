@@ -48,12 +48,17 @@ export function renderSelect(label, name, options) {
  * @param {string} label
  * @param {string} name
  * @param {[value: string, label: string][]} options
+ * @param {string[]} [checkedValues] all if absent
  */
-export function renderCheckboxes(label, name, options) {
+export function renderCheckboxes(label, name, options, checkedValues) {
   return html.fieldset(
     html.legend(label),
     options.map(([value, text]) =>
-      html.label({ class: "checkbox" }, html.input({ type: "checkbox", name, value, checked: true }), text),
+      html.label(
+        { class: "checkbox" },
+        html.input({ type: "checkbox", name, value, checked: checkedValues?.includes(value) ?? true }),
+        text,
+      ),
     ),
   );
 }

@@ -2,7 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatKilowattHours, formatNumber } from "../core/format.js";
-import { computeDifferenceWh, fetchRowChanges } from "../model/row-changes.js";
+import { computeDifferenceWh, computeRampDifferenceWh, fetchRowChanges, sumRampsWh } from "../model/row-changes.js";
 import {
   renderButton,
   renderCallout,
@@ -104,6 +104,12 @@ export class ResultDifferences {
         hasBase && ["Before (Wh)", ({ before }) => formatNumber(before?.shed_wh), "number"],
         ["Shed (Wh)", ({ after }) => formatNumber(after.shed_wh), "number"],
         hasBase && ["Difference (Wh)", (change) => formatNumber(computeDifferenceWh(change)), "number"],
+        hasBase && ["Ramp difference (Wh)", (change) => formatNumber(computeRampDifferenceWh(change)), "number"],
+        hasBase && [
+          "Rebound difference (Wh)",
+          ({ before, after }) => formatNumber(after.rebound_wh - (before?.rebound_wh ?? 0)),
+          "number",
+        ],
         hasBase && ["Causes", ({ causes }) => causes.map(formatConstant).join(", "), "wrap"],
         ["Flags", ({ after }) => after.flags.map(formatConstant).join(", ") || undefined, "wrap"],
       ],
@@ -131,6 +137,11 @@ function renderTotalDifferences(before, after) {
   ];
   return renderFigures([
     compareEnergy("Shed", "shed_wh"),
+    [
+      "Shed in ramps",
+      `${formatKilowattHours(computeRampDifferenceWh({ before, after }), true)} kWh`,
+      `from ${formatKilowattHours(sumRampsWh(before.ramps))}`,
+    ],
     compareEnergy("Rebound", "rebound_wh"),
     compareCount("Devices", "treated_count"),
     compareCount("Missing intervals", "missing_interval_count"),

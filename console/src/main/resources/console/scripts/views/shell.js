@@ -4,7 +4,7 @@ import { html } from "../core/dom.js";
 import { createAddress } from "../core/navigation.js";
 import { openCancelAllDialog } from "../dialogs/cancel-events.js";
 import { assessEvent } from "../model/verdict.js";
-import { renderAlerts, renderSiteLinks } from "./alerts.js";
+import { renderAlerts, renderOutstandingRequests, renderSiteLinks } from "./alerts.js";
 import { renderBadge, renderButton } from "./components.js";
 
 /** @import { Context, Tone } from "../core/context.js" */
@@ -32,9 +32,11 @@ export function summarizeState(context) {
   if (monitor.isStale()) {
     return { tone: "critical", headline: "No current data" };
   }
-  const verdicts = monitor.listLiveEvents().map((resource) => {
+  const nowMillis = context.getNowMillis();
+  const verdicts = monitor.listLiveEvents().flatMap((resource) => {
     if (resource.value) {
-      return assessEvent(resource.value, resource.isStale(), context.getNowMillis());
+      const verdict = assessEvent(resource.value, resource.isStale(), nowMillis);
+      return verdict.isFinished ? [] : verdict;
     }
     /** @type {{ tone: Tone, headline: string }} */
     const absent = { tone: resource.error ? "critical" : "warning", headline: "No current data" };
@@ -42,8 +44,11 @@ export function summarizeState(context) {
   });
   verdicts.sort((first, second) => TONES_BY_SEVERITY.indexOf(first.tone) - TONES_BY_SEVERITY.indexOf(second.tone));
   const unfinishedEvents = monitor.unfinishedEvents.value;
-  const isIdle = unfinishedEvents?.every((event) => event.state === "scheduled");
+  const isIdle = unfinishedEvents?.every((event) => !["active", "restoring"].includes(event.state));
   const [worst] = verdicts;
+  if (isIdle && monitor.hasUnconfirmedReleases() && (worst?.tone ?? "neutral") === "neutral") {
+    return { tone: "warning", headline: "Releases unconfirmed" };
+  }
   return worst && worst.tone !== "neutral"
     ? worst
     : { tone: "neutral", headline: unfinishedEvents ? (isIdle ? "No event running" : "Restoring") : "Loading…" };
@@ -94,6 +99,7 @@ export function renderShell(context, pageName, signOut) {
           renderSiteLinks("center", session.center_urls),
         ),
       renderAlerts(context),
+      renderOutstandingRequests(context),
       html.div(
         { role: "status", class: "notice" },
         notice &&

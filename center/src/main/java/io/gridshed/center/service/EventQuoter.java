@@ -87,6 +87,15 @@ public final class EventQuoter {
             return;
         }
         RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        List<String> expectedRegions = request.expectedRegions();
+        if (expectedRegions != null
+                && !Set.copyOf(expectedRegions).equals(quotes.byRegion().keySet())) {
+            operation.setRefusal(RequestRunner.createRefusal(
+                    Refusal.Reason.REASON_CONFLICT,
+                    "The event would run in regions=%s, not in expected_regions=%s."
+                            .formatted(new TreeSet<>(quotes.byRegion().keySet()), expectedRegions)));
+            return;
+        }
         CreateEvent.Builder creation = operation
                 .getCreateEventBuilder()
                 .setEvent(addQuotes(draft, quotes))
@@ -124,6 +133,8 @@ public final class EventQuoter {
                 Instant.ofEpochMilli(draft.getStartMillis()),
                 Instant.ofEpochMilli(draft.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(draft)),
+                draft.getRampInMillis() / 1000,
+                draft.getPriority(),
                 RegionViews.toMegawatts(sustainedWatts),
                 findCapacityCaveat(quoted, regions),
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),

@@ -13,6 +13,7 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
@@ -56,7 +57,8 @@ public final class EventService {
 
     /** Quotes, commits and delivers a new event. */
     public OperationResponse createEvent(Caller caller, EventRequest request) {
-        return runRequest(caller, "create_event", request, operation -> quoter.prepareCreation(request, operation));
+        return markStoppedEvent(
+                runRequest(caller, "create_event", request, operation -> quoter.prepareCreation(request, operation)));
     }
 
     public OperationResponse amendEvent(Caller caller, String eventId, AmendRequest request) {
@@ -71,11 +73,11 @@ public final class EventService {
         if (!Boolean.TRUE.equals(request.confirm())) {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }
-        return runRequest(caller, "amend_event", List.of(eventId, request), operation -> {
+        return markStoppedEvent(runRequest(caller, "amend_event", List.of(eventId, request), operation -> {
             if (!quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
                 operation.setAmendEvent(amendment);
             }
-        });
+        }));
     }
 
     public OperationResponse cancelEvent(Caller caller, String eventId, CancelRequest request) {
@@ -142,6 +144,16 @@ public final class EventService {
             }
         }
         writer.close();
+    }
+
+    /** A replay returns the first decision, which alone would suggest that the event is running. */
+    private OperationResponse markStoppedEvent(OperationResponse response) {
+        return Optional.ofNullable(response.event())
+                .flatMap(event -> replica.readState(state -> state.getEvents().findEvent(event.eventId())))
+                .map(event -> EventViews.getState(event, replica.getEpochMillis()))
+                .filter(state -> state != EventState.SCHEDULED && state != EventState.ACTIVE)
+                .map(response::withStoppedEvent)
+                .orElse(response);
     }
 
     private EventRecord getEvent(String eventId) {

@@ -37,6 +37,7 @@ final class EventViews {
                 Instant.ofEpochMilli(event.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
                 event.getRestoreWindowMillis() / 1000,
+                event.getRampInMillis() / 1000,
                 event.getPriority(),
                 new TreeMap<>(
                         Maps.transformValues(event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))),
@@ -97,11 +98,9 @@ final class EventViews {
         return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
     }
 
-    /** Includes an event whose devices are still returning over the ramp of a cancel, or whose cancel is pending. */
+    /** Includes an event whose devices are still returning over the ramp of any cancel, or whose cancel is pending. */
     static boolean isUnfinished(EventRecord event, long nowMillis) {
-        boolean isCancelledInEveryRegion =
-                !event.getIsCancelled() && getState(event, nowMillis) == EventState.CANCELLED;
-        return nowMillis < EventTable.getHardEndMillis(event) && !isCancelledInEveryRegion;
+        return nowMillis < EventTable.getHardEndMillis(event);
     }
 
     static EventState getState(EventRecord event, long nowMillis) {

@@ -20,4 +20,20 @@ class EventViewsTest {
         assertThat(EventViews.getState(event, 30_000)).isEqualTo(EventState.CANCELLED);
         assertThat(EventViews.getState(event, 700_000)).isEqualTo(EventState.ENDED);
     }
+
+    @Test
+    void listsAnEventAsUnfinishedUntilTheEndOfALocalCancelsRamp() {
+        EventRecord event = EventRecord.newBuilder()
+                .setEndMillis(3_600_000)
+                .putShares(
+                        "north",
+                        Share.newBuilder()
+                                .setIsCancelledLocally(true)
+                                .setLocalHardEndMillis(400_000)
+                                .build())
+                .build();
+
+        assertThat(EventViews.isUnfinished(event, 399_999)).isTrue();
+        assertThat(EventViews.isUnfinished(event, 400_000)).isFalse();
+    }
 }

@@ -10,9 +10,11 @@ import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Prints previews and event states for a terminal. */
 final class EventText {
@@ -30,6 +32,8 @@ final class EventText {
                 .addField("UNCERTAIN", preview.capacityCaveat())
                 .addField("SHORTFALL (MW)", preview.shortfallMw() > 0 ? preview.shortfallMw() : null)
                 .addField("Devices needed", preview.deviceCount())
+                .addField("Priority", preview.priority())
+                .addField("Ramp-in from", findRampInStart(preview.start(), preview.rampInS()))
                 .addField("Start", preview.start())
                 .addField("End", preview.end())
                 .addField("Hard end", preview.hardEnd())
@@ -65,6 +69,7 @@ final class EventText {
                 .addField("Measured (MW)", status.measuredMw())
                 .addField("  of which estimated", estimatedMw == null || estimatedMw == 0 ? null : estimatedMw)
                 .addField("SHORTFALL (MW)", status.shortfallMw() > 0 ? status.shortfallMw() : null)
+                .addField("Ramp-in from", findRampInStart(event.start(), event.rampInS()))
                 .addField("Start", event.start())
                 .addField("End", event.end())
                 .addField("Hard end", event.hardEnd())
@@ -130,6 +135,10 @@ final class EventText {
             }
         }
         table.printTable(out, times);
+    }
+
+    private static @Nullable Instant findRampInStart(Instant start, long rampInS) {
+        return rampInS == 0 ? null : start.minusSeconds(rampInS);
     }
 
     private static void printAlarms(EventStatus status, PrintWriter out) {

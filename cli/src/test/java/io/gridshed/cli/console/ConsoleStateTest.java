@@ -13,10 +13,15 @@ import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.MoveRequest;
+import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.Scope;
+import io.gridshed.simulator.fleet.population.Population;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,6 +35,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,6 +111,7 @@ class ConsoleStateTest {
             tab.awaitText("dialog", "Homes to release≥ ", "its homes are unknown");
             tab.clickButton("Cancel event");
             tab.awaitText(".notice", "Pending in south");
+            tab.awaitText("[aria-label='Regions of the event'] tr:has-text('north')", "Cancelled");
             home.awaitText("tr:has-text('dialysis')", "Pending in south");
             creation.join();
             tab.clickLink("Events");
@@ -141,6 +149,10 @@ class ConsoleStateTest {
         tab.awaitText(".verdict", "MW was cancelled locally in south");
         assertThat(tab.page.locator(".verdict").textContent()).doesNotContain("Capacity");
         tab.awaitText("h2:has-text('Peak local')", "Region south cancelled locally");
+        tab.clickButton("Amend…");
+        tab.fillField("Target", "0.08");
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "The event has stopped in south");
     }
 
     @Test
@@ -166,6 +178,157 @@ class ConsoleStateTest {
         assertThat(tab.confirmDialog()).contains("the same target and scope are already dispatched");
         tab.awaitCount(".verdict", 1);
         assertThat(listEventsNamed("lost")).hasSize(2);
+    }
+
+    @Test
+    void asksAgainIfOtherRegionsWouldTakePartThanTheConfirmationShows() {
+        tab.editResponses("**/v1/event-previews", preview -> {
+            preview.withArray("regions").remove(1);
+            preview.withArray("unreachable_regions").add("south");
+        });
+        previewEvent("regions");
+        tab.clickButton("Create event…");
+        tab.awaitText("dialog", "left out of the event: south");
+        tab.page.unrouteAll();
+        tab.confirmDialog();
+
+        tab.awaitText("dialog", "did not take effect", "would run in regions north, south", "Regions north, south");
+        assertThat(listEventsNamed("regions")).isEmpty();
+        tab.confirmDialog();
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("regions").getFirst().sharesMw()).containsOnlyKeys("north", "south");
+    }
+
+    @Test
+    void showsThatARampInCurtailsBeforeTheStart() {
+        previewEvent("ramp-in");
+        tab.fillField(
+                "Start",
+                formatTime(Instant.now().plusSeconds(1320)).substring(0, 16).replace(' ', 'T'));
+        tab.fillField("Ramp-in", "30");
+        tab.clickButton("Preview");
+        tab.clickButton("Create event…");
+
+        assertThat(tab.confirmDialog()).contains("devices are curtailed from now on", "Priority");
+        tab.awaitText(".event-summary", "Ramp-in from");
+        tab.clickLink("Events");
+        tab.awaitCount("tr:has-text('ramp-in') :text-is('Ramp-in')", 1);
+    }
+
+    @Test
+    void reportsARepeatedDispatchWhoseEventWasCancelledAndThenCreatesANewOne() {
+        dispatchWithoutAnswer("stopped");
+        tab.clickButton("Back");
+        tab.clickButton("Dismiss");
+        tab.awaitText("header", "New event: no answer so far");
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+
+        previewEvent("stopped");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitText("dialog", "has since been cancelled");
+        assertThat(tab.page.locator(".notice").textContent()).doesNotContain("In effect");
+        tab.confirmDialog();
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("stopped")).hasSize(2);
+    }
+
+    @Test
+    void keepsTheKeyOfAnUnansweredDispatchOverAReload() {
+        dispatchWithoutAnswer("reloaded");
+        tab.page.reload();
+
+        previewEvent("reloaded");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("reloaded")).hasSize(1);
+    }
+
+    @Test
+    void warnsOfADispatchThatIsOutstandingAfterItsDialogWasClosed() {
+        List<Route> heldRequests = new ArrayList<>();
+        tab.page.route("**/v1/events", heldRequests::add);
+        previewEvent("held");
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitText("dialog", "Sending…");
+        tab.page.keyboard().press("Escape");
+
+        tab.awaitText("header", "New event: no answer so far", "cannot be withdrawn");
+        tab.inspectPage("outstanding-request");
+        tab.page.keyboard().press("Alt+s");
+        tab.awaitText("dialog", "It may start after this stop");
+        heldRequests.getFirst().resume();
+        tab.awaitText(".notice", "New event: acknowledged");
+        tab.awaitCount(".outstanding-requests .alert", 0);
+    }
+
+    @Test
+    void showsTheRampOfARegionalCancelAndThenItsUnconfirmedReleases() {
+        var scope = new Scope(List.of("north"), null, null, null);
+        cluster.center.createEvent(
+                createKey(),
+                EventRequest.createRequest(
+                        "northern", scope, 0.03, Instant.now().plusSeconds(3600)));
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.center.getEventStatus("northern").confirmedCount() > 0);
+        try (OperatorClient north = OperatorClient.connectToSite(cluster.directory, "north")) {
+            north.cancelEvent(createKey(), "northern", new CancelRequest(420L, null));
+        }
+        await().atMost(ConsoleCluster.TIMEOUT).until(() -> getEvent("northern").state() == EventState.CANCELLED);
+        tab.page.reload();
+        tab.awaitText(".top-bar", "Cancel ramp");
+
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+        tab.editResponses(
+                "**/v1/events/northern?*",
+                status -> status.withObject("/regions/0").put("unconfirmed_release_count", 3));
+        tab.page.reload();
+        tab.awaitText(".top-bar", "Releases unconfirmed");
+    }
+
+    @Test
+    void keepsTheRunningEventsVerdictWhenARegionOfAFinishedEventDoesNotAnswer() {
+        createEvent("finished");
+        tab.awaitText("main", "Peak finished");
+        cluster.center.cancelEvent(createKey(), "finished", CancelRequest.IMMEDIATE);
+        tab.editResponses(
+                "**/v1/events/finished?*",
+                status -> status.withArray("unreachable_regions").add("south"));
+        startEvent("running");
+        tab.editResponses("**/v1/events/running?*", status -> reportShed(status, 0.06));
+
+        tab.awaitText(".top-bar", "Target holds");
+        tab.awaitText("[aria-label='Live events'] tbody tr:first-child", "Peak running");
+    }
+
+    @Test
+    void needsASecondKeyPressToStopAllAndOpensOneDialog() {
+        tab.findButton("Stop all…").focus();
+        tab.page.keyboard().down("Enter");
+        tab.page.keyboard().down("Enter");
+        tab.page.keyboard().up("Enter");
+        tab.page.keyboard().press("Alt+s");
+        assertThat(tab.page.locator("dialog button.danger").allTextContents()).containsExactly("Stop all events");
+
+        tab.clickButton("Back");
+        tab.awaitCount("dialog", 0);
+        tab.page.evaluate("dispatchEvent(new KeyboardEvent('keydown', {key: 'ß', code: 'KeyS', altKey: true}))");
+        tab.awaitText("dialog", "Stop all events?");
+    }
+
+    @Test
+    void restoresANewEventsInputAndRefusesAnEventIdInUse() {
+        previewEvent("draft");
+        tab.fillField("Event ID", "settled");
+        tab.clickLink("Devices");
+        tab.awaitText("h1", "Homes and devices");
+        tab.page.goBack();
+
+        tab.awaitValue("Name", "draft");
+        tab.clickButton("Preview");
+        tab.awaitText("main .callout", "settled is already in use");
     }
 
     @Test
@@ -325,6 +488,11 @@ class ConsoleStateTest {
         tab.searchSection("Devices", device.deviceId());
         tab.awaitText("main", "Regionnorth", "Normal operation");
         tab.awaitText("[aria-label=Commands]", "Curtail", "ramp");
+        try (ConsoleTab south = signIn("south")) {
+            south.openPage("device?device=" + device.deviceId());
+            south.awaitText("main", "Moved to north");
+            assertThat(south.page.locator("main").textContent()).doesNotContain("Normal operation");
+        }
     }
 
     @Test
@@ -436,12 +604,93 @@ class ConsoleStateTest {
                         .put("shed_wh", 777_000));
         tab.openPage("result?event=settled&version=2");
         tab.awaitText("[aria-label='Device rows'] tbody tr:first-child", "777,000");
-        tab.awaitText("main", "Result of Peak settled", start, "of intervals measured", "Shed in ramps");
+        tab.awaitText(
+                "main", "Result of Peak settled", start, "of intervals measured", "Shed in ramps", "Ramp difference");
         assertThat(tab.downloadLines("Download CSV"))
                 .hasSameSizeAs(lines)
                 .last()
                 .asString()
                 .contains(",2,south,");
+    }
+
+    @Test
+    void findsTheExemptionOfADeviceByItsHomeAndTheReverse() {
+        DeviceDetails device = cluster.center.getDevice(Population.formatDeviceId(0));
+        cluster.center.addExemption(
+                createKey(),
+                ExemptionRequest.ofDevices(ExemptionKind.OPT_OUT, List.of(device.deviceId()), "by device"));
+        cluster.center.addExemption(
+                createKey(), new ExemptionRequest(null, null, List.of(device.homeId()), "by home", null, null));
+
+        for (String section : List.of("Exemptions", "Audit log")) {
+            for (String id : List.of(device.deviceId(), device.homeId())) {
+                tab.searchSection(section, id);
+                tab.awaitText("main[data-key*=search] tbody", "by device", "by home");
+            }
+        }
+        tab.searchSection("Audit log", "Add exemption");
+        tab.awaitText("main[data-key*=Add] tr:has-text('by device')", "Kind: opt-out");
+    }
+
+    @Test
+    void namesWhatARegionalRemovalLeavesCovered() {
+        List<String> deviceIds = IntStream.range(1, cluster.population.getDeviceCount())
+                .mapToObj(index -> cluster.center.getDevice(Population.formatDeviceId(index)))
+                .gather(Gatherers.windowSliding(2))
+                .skip(20)
+                .filter(pair -> pair.getFirst().homeId().equals(pair.getLast().homeId()))
+                .findFirst()
+                .orElseThrow()
+                .stream()
+                .map(DeviceDetails::deviceId)
+                .toList();
+        DeviceDetails staying = cluster.center.getDevice(deviceIds.getFirst());
+        String otherRegion = staying.region().equals("north") ? "south" : "north";
+        cluster.center.moveDevices(createKey(), new MoveRequest(List.of(deviceIds.getLast()), otherRegion));
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() ->
+                        cluster.center.getDevice(deviceIds.getLast()).region().equals(otherRegion));
+        cluster.center.addExemption(
+                createKey(), new ExemptionRequest(null, null, List.of(staying.homeId()), "divided", null, null));
+
+        try (ConsoleTab region = signIn(staying.region())) {
+            region.searchSection("Exemptions", "divided");
+            region.awaitCount("main[data-key*=search] tbody tr", 1);
+            region.clickButton("Remove…");
+            region.awaitText("dialog", "Its devices in " + staying.region(), "unless another exemption");
+            region.clickButton("Remove");
+        }
+        tab.searchSection("Exemptions", "divided");
+        tab.awaitText("tr:has-text('divided')", "Device " + deviceIds.getLast());
+    }
+
+    @Test
+    void showsAHomesOwnOptOutAndAnUnconfirmedCurtailment() {
+        DeviceDetails device = startEvent("unconfirmed");
+        tab.editResponses(
+                "**/v1/homes/*",
+                home -> home.findParents("is_confirmed")
+                        .forEach(live ->
+                                ((ObjectNode) live).put("is_confirmed", false).put("is_opted_out_locally", true)));
+        tab.openPage("home?home=" + device.homeId());
+
+        tab.awaitText("main", "Unconfirmed: curtailment sent", "Opted out at the device: ");
+        assertThat(tab.page.locator("main").textContent()).doesNotContain("None.");
+    }
+
+    @Test
+    void reportsAnUnknownVersionAnUnmeasuredReboundAndASearchForADot() {
+        tab.openPage("result?event=settled&version=999");
+        tab.awaitText("main", "has no result version 999");
+        tab.editResponses("**/settled/results", versions -> {
+            versions.findParents("rebound_wh").forEach(totals -> ((ObjectNode) totals).put("rebound_wh", 0));
+            versions.findParents("published_at")
+                    .forEach(manifest -> ((ObjectNode) manifest).put("published_at", "2020-01-01T00:00:00Z"));
+        });
+        tab.openPage("result?event=settled&version=1");
+        tab.awaitText("main", "Rebound–");
+        tab.searchSection("Devices", ".");
+        tab.awaitText("main", "No home or device matches");
     }
 
     @Test
@@ -540,6 +789,15 @@ class ConsoleStateTest {
         tab.fillField("Name", name);
         tab.fillField("Target (MW)", "0.02");
         tab.clickButton("Preview");
+    }
+
+    private void dispatchWithoutAnswer(String name) {
+        tab.dropNextResponse("**/v1/events");
+        tab.page.route("**/v1/audit?*", Route::abort);
+        previewEvent(name);
+        tab.clickButton("Create event…");
+        tab.confirmDialog();
+        tab.awaitText("dialog", "outcome unknown");
     }
 
     private void createEvent(String eventId) {

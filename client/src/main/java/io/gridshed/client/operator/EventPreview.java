@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an event would do if it were created now. Nothing is reserved.
  *
+ * @param rampInS seconds before the start over which the shed rises to the target
  * @param capacityMw what the reachable regions can hold for the whole event
  * @param capacityCaveat present if earlier events have not measured enough of the forecast to rely on it
  * @param deviceCount the devices needed at the start
@@ -19,6 +20,8 @@ public record EventPreview(
         Instant start,
         Instant end,
         Instant hardEnd,
+        long rampInS,
+        int priority,
         double capacityMw,
         @Nullable String capacityCaveat,
         double shortfallMw,

@@ -2,6 +2,8 @@ package io.gridshed.client.operator;
 
 import io.gridshed.core.center.EventTable;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param rampInS seconds before a scheduled start over which the shed rises to the target; 0 if absent
  * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
  * @param confirm accepts a target far above capacity, or a very long event
+ * @param expectedRegions the regions of a preview; a creation is refused if other regions would take part
  */
 public record EventRequest(
         @Nullable String eventId,
@@ -27,7 +30,8 @@ public record EventRequest(
         @Nullable Long restoreWindowS,
         @Nullable Long rampInS,
         @Nullable Integer priority,
-        @Nullable Boolean confirm) {
+        @Nullable Boolean confirm,
+        @Nullable List<String> expectedRegions) {
     public static final int DEFAULT_PRIORITY = 50;
     public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
 
@@ -49,6 +53,25 @@ public record EventRequest(
         Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("priority", priority, 0, 100);
+        Checks.checkInput(
+                expectedRegions == null || expectedRegions.stream().allMatch(Objects::nonNull),
+                "expected_regions must not contain null");
+    }
+
+    /** Describes a request that accepts whichever regions of its scope are reachable. */
+    public EventRequest(
+            @Nullable String eventId,
+            @Nullable String name,
+            @Nullable Scope scope,
+            Double targetMw,
+            @Nullable Instant start,
+            @Nullable Instant end,
+            @Nullable Long durationS,
+            @Nullable Long restoreWindowS,
+            @Nullable Long rampInS,
+            @Nullable Integer priority,
+            @Nullable Boolean confirm) {
+        this(eventId, name, scope, targetMw, start, end, durationS, restoreWindowS, rampInS, priority, confirm, null);
     }
 
     /** Returns a request that starts now, with default options. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hardEnd the end plus the restore window, or the end of a cancel's ramp. While a region lacks this
  *     revision, it is no earlier than the hard end that the region follows. An offline device stops at its expiry.
+ * @param rampInS seconds before the start over which the shed rises to the target
  * @param sharesMw each region's part of the target
  * @param leftOutRegions regions of the scope without a share: cut off at creation, or had cancelled the replaced event
  * @param locallyCancelledRegions regions that have reported a cancel at their own API to the center
@@ -25,6 +26,7 @@ public record EventSummary(
         Instant end,
         Instant hardEnd,
         long restoreWindowS,
+        long rampInS,
         int priority,
         Map<String, Double> sharesMw,
         List<String> leftOutRegions,
@@ -42,6 +44,7 @@ public record EventSummary(
             Instant end,
             Instant hardEnd,
             long restoreWindowS,
+            long rampInS,
             int priority,
             Map<String, Double> sharesMw) {
         this(
@@ -55,6 +58,7 @@ public record EventSummary(
                 end,
                 hardEnd,
                 restoreWindowS,
+                rampInS,
                 priority,
                 sharesMw,
                 List.of(),

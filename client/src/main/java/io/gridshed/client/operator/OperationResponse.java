@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail why the request was refused or its outcome is unknown, or a warning
  * @param event the event as this request left it
  * @param refusedRegions regions that were cut off, and therefore take no part in the event
+ * @param stoppedEventState present if the event that this request created or amended has since ended or been cancelled
  */
 public record OperationResponse(
         Outcome outcome,
@@ -26,8 +27,37 @@ public record OperationResponse(
         @Nullable String exemptionId,
         List<String> effectiveRegions,
         List<String> pendingRegions,
-        List<String> refusedRegions)
+        List<String> refusedRegions,
+        @Nullable EventState stoppedEventState)
         implements StatusCodeProvider {
+
+    public OperationResponse(
+            Outcome outcome,
+            String requestId,
+            @Nullable String detail,
+            @Nullable EventSummary event,
+            @Nullable String exemptionId,
+            List<String> effectiveRegions,
+            List<String> pendingRegions,
+            List<String> refusedRegions) {
+        this(outcome, requestId, detail, event, exemptionId, effectiveRegions, pendingRegions, refusedRegions, null);
+    }
+
+    /** Returns this response with the warning that its event is now in {@code state}, in which it no longer runs. */
+    public OperationResponse withStoppedEvent(EventState state) {
+        String warning =
+                state == EventState.CANCELLED ? "The event has since been cancelled." : "The event has since ended.";
+        return new OperationResponse(
+                outcome,
+                requestId,
+                detail == null ? warning : warning + " " + detail,
+                event,
+                exemptionId,
+                effectiveRegions,
+                pendingRegions,
+                refusedRegions,
+                state);
+    }
 
     /** Returns a response for a request that took no known effect. */
     public static OperationResponse createFailure(

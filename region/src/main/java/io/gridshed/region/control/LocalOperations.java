@@ -315,7 +315,7 @@ public final class LocalOperations {
         return new EventSummary(
                 spec.getEventId(),
                 null,
-                RegionViews.getState(spec, control.getRegionTimeMillis()),
+                RegionViews.getState(spec, event.getCancelMillis(), control.getRegionTimeMillis()),
                 spec.getRevision(),
                 RegionViews.describeScope(List.of(region), spec.getScope()),
                 shareMw,
@@ -323,6 +323,7 @@ public final class LocalOperations {
                 Instant.ofEpochMilli(spec.getEndMillis()),
                 Instant.ofEpochMilli(event.getHardEndMillis()),
                 spec.getRestoreWindowMillis() / 1000,
+                spec.getRampInMillis() / 1000,
                 spec.getPriority(),
                 Map.of(region, shareMw));
     }

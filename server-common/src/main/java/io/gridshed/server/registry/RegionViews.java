@@ -67,7 +67,7 @@ public final class RegionViews {
                 && 2L * status.getAssignedCount() >= status.getLastRound().getAssignedCount();
         return new RegionEventStatus(
                 region,
-                getState(spec, status.getRegionTimeMillis()),
+                getState(spec, status.getCancelMillis(), status.getRegionTimeMillis()),
                 status.getIsCancelledLocally(),
                 spec.getRevision(),
                 toMegawatts(spec.getTargetWatts()),
@@ -99,8 +99,10 @@ public final class RegionViews {
         return status.getIsRebuilding() ? ClusterHealth.RegionState.REBUILDING : ClusterHealth.RegionState.READY;
     }
 
-    public static EventState getState(EventSpec spec, long nowMillis) {
-        return spec.getIsCancelled()
+    /** @param cancelMillis 0 if the event had finished before its cancel arrived */
+    public static EventState getState(EventSpec spec, long cancelMillis, long nowMillis) {
+        boolean hadEnded = cancelMillis == 0 && nowMillis >= RegionEvent.computeScheduledHardEndMillis(spec);
+        return spec.getIsCancelled() && !hadEnded
                 ? EventState.CANCELLED
                 : EventState.computeState(
                         nowMillis,
@@ -248,7 +250,8 @@ public final class RegionViews {
                 command.getEpoch(),
                 command.getIndex(),
                 Instant.ofEpochMilli(command.getTimeMillis()),
-                Instant.ofEpochMilli(Math.max(command.getTimeMillis(), command.getNotBeforeMillis())),
+                Instant.ofEpochMilli(
+                        command.getNotBeforeMillis() == 0 ? command.getTimeMillis() : command.getNotBeforeMillis()),
                 command.getEventId(),
                 command.getIsCurtailment(),
                 AssignmentChange.formatCause(command.getCause()));
