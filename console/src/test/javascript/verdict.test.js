@@ -65,13 +65,16 @@ test("shows that a scheduled event curtails devices during its ramp-in", () => {
   assert.deepEqual(headlines, ["Scheduled", "Ramping up"]);
 });
 
-test("reports a cancel or an earlier end as pending even after the new hard end", () => {
-  const headlines = /** @type {const} */ (["cancelled", "ended"]).map((state) => {
+test("reports an earlier end as pending until the hard end that the region follows, and a cancel beyond it", () => {
+  /** @type {(state: "cancelled" | "ended", offsetMillis: number) => string} */
+  const assessAtHardEnd = (state, offsetMillis) => {
     const liveEvent = createLiveEvent({ pending_regions: ["south"] }, state);
-    return assessEvent(liveEvent, false, Date.parse(liveEvent.status.event.hard_end) + 1).headline;
-  });
+    return assessEvent(liveEvent, false, Date.parse(liveEvent.status.event.hard_end) + offsetMillis).headline;
+  };
 
-  assert.deepEqual(headlines, ["Cancel pending", "End pending"]);
+  assert.equal(assessAtHardEnd("cancelled", 1), "Cancel pending");
+  assert.equal(assessAtHardEnd("ended", -1), "End pending");
+  assert.equal(assessAtHardEnd("ended", 1), "Ended");
 });
 
 test("names an extension that arrived too late, not capacity, as the cause of a shortfall", () => {

@@ -45,7 +45,9 @@ export function describeState(event, isPending, nowMillis) {
   if (state === "scheduled" && event.ramp_in_s > 0 && getRampInStartMillis(event) <= nowMillis) {
     return { tone: "warning", headline: "Ramp-in" };
   }
-  if (!isDispatching(state) && isPending) {
+  // The hard end covers the revision that each region follows, so nothing that is pending after it concerns a device.
+  const isOver = state === "ended" && Date.parse(hardEnd) <= nowMillis;
+  if (!isDispatching(state) && isPending && !isOver) {
     return { tone: "critical", headline: state === "cancelled" ? "Cancel pending" : "End pending" };
   }
   const mayHaveBegun = getEarliestBeginMillis(event) <= nowMillis;

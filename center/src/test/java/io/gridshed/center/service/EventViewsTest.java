@@ -6,6 +6,7 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventViewsTest {
     @Test
@@ -35,5 +36,27 @@ class EventViewsTest {
 
         assertThat(EventViews.isUnfinished(event, 399_999)).isTrue();
         assertThat(EventViews.isUnfinished(event, 400_000)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("A cancel's hard end comes from the clock of the center node that took it, which may be ahead")
+    void showsNoHardEndInTheFutureForADeliveredCancelWithoutARamp() {
+        long nowMillis = 60_000;
+        long steppedMillis = nowMillis + 3_600_000;
+        EventRecord event = EventRecord.newBuilder()
+                .setEndMillis(7_200_000)
+                .putShares(
+                        "north",
+                        Share.newBuilder()
+                                .setRevision(2)
+                                .setDeliveredRevision(2)
+                                .setAppliedRevision(2)
+                                .build())
+                .setIsCancelled(true)
+                .setCancelMillis(steppedMillis)
+                .build();
+
+        assertThat(EventViews.summarizeEvent(event, nowMillis).hardEnd().toEpochMilli())
+                .isLessThanOrEqualTo(nowMillis);
     }
 }
