@@ -68,6 +68,27 @@ class CatchUpTest {
         assertThat(cell.sumCounter(GatewayCounter.SESSIONS_REPLACED)).isPositive();
     }
 
+    @Test
+    void deniesNoDeviceDuringARebuild() {
+        cell.log.startRebuild();
+        cell.devices.add(cell.createDevice(1, 0));
+
+        cell.runFor(30_000);
+
+        assertThat(cell.requests).anyMatch(request -> request.deviceIndex() == 1);
+        assertThat(cell.transmissions).noneMatch(sent -> sent.message() instanceof FromNode.UnknownDevice);
+    }
+
+    @Test
+    void opensNoSessionUnderAKeyWhoseSecretItLacks() {
+        cell.log.setKeyGeneration(0, 1_000_000);
+        cell.devices.set(0, cell.createDevice(0, 1_000_000));
+
+        cell.runFor(30_000);
+
+        assertThat(cell.devices.getFirst().agent.isConnected()).isFalse();
+    }
+
     private UploadReply uploadReading() {
         long intervalMillis = TestDevice.INTERVAL_SECONDS * 1000L;
         var reading = new Reading(

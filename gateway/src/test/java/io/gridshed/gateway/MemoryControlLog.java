@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -171,7 +172,7 @@ final class MemoryControlLog {
 
         @Override
         public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
-            if (!isCutOff && !dropsOptOuts) {
+            if (!isCutOff && !dropsOptOuts && OptOutReports.isUncommitted(state, deviceIndex, counter, isOptedOut)) {
                 appendEntry(entry -> entry.setLocalOptOuts(LocalOptOutEntry.newBuilder()
                         .addDeviceIndexes(deviceIndex)
                         .addCounters(counter)

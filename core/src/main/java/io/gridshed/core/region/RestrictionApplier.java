@@ -81,8 +81,12 @@ final class RestrictionApplier {
         return data.registry.isOwned(deviceIndex)
                 && (entry.getKeyGenerationsCount() == 0
                         || entry.getKeyGenerations(position) == data.registry.getKeyGeneration(deviceIndex))
-                && Integer.compareUnsigned(entry.getCounters(position), data.registry.getOptOutCounter(deviceIndex))
-                        > 0;
+                && (entry.getCounters(position) != 0 || context.formatVersion() >= 4)
+                && OptOutReports.isNewer(
+                        entry.getCounters(position),
+                        entry.getIsOptedOut(position),
+                        data.registry.getOptOutCounter(deviceIndex),
+                        data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0);
     }
 
     private void releaseDevices(Restriction restriction, RoaringBitmap devices) {

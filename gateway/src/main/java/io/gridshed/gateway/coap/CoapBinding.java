@@ -185,8 +185,9 @@ public final class CoapBinding {
 
     private static DeviceKeySource createKeySource(DeviceRegistry registry, byte[] deviceSecret) {
         var deriver = new DeviceKeyDeriver(deviceSecret);
-        return deviceIndex -> deviceIndex < registry.getDeviceCount()
-                ? deriver.deriveKey(registry.getDeviceId(deviceIndex), registry.getKeyGeneration(deviceIndex))
-                : null;
+        return deviceIndex ->
+                deviceIndex < registry.getDeviceCount() && deriver.hasSecret(registry.getKeyGeneration(deviceIndex))
+                        ? deriver.deriveKey(registry.getDeviceId(deviceIndex), registry.getKeyGeneration(deviceIndex))
+                        : null;
     }
 }

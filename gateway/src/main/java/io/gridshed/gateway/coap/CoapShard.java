@@ -39,6 +39,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final GatewayClock clock;
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
+    private final RegionState regionState;
     private final DeviceRegistry registry;
     private final GatewayShard shard;
     private final DatagramOutput output;
@@ -74,6 +75,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
+        regionState = state;
         registry = state.getRegistry();
         this.output = output;
         slots = shard.getSlots();
@@ -161,7 +163,9 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private void rejectHelloAfterBarrier(byte[] datagram, PeerAddress sender) {
         shard.getDeferredRequests().addRequest(state -> {
             header.parseDatagram(datagram, 0, datagram.length);
+            // Before the end of a rebuild, the registry is current but incomplete.
             if (state == BarrierWait.State.COMPLETED
+                    && regionState.isDispatchEnabled()
                     && registry.findDeviceIndex(header.getDeviceId()) == DeviceIdTable.NOT_FOUND) {
                 sendRejection(sender);
             } else {

@@ -31,7 +31,7 @@ public interface ControlReplica {
     CompletableFuture<Void> startReadBarrier();
 
     /**
-     * Queues the opt-out state that a device reported, unless a counter at least as high is committed. A full queue
+     * Queues the opt-out state that a device reported, unless that or a newer one is committed. A full queue
      * drops it, since every sync repeats it. Until it commits, the caller must itself withhold curtailments.
      */
     void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut);

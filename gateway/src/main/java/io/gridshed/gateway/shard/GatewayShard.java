@@ -183,7 +183,7 @@ public final class GatewayShard implements Worker {
             @Nullable DeviceLink link,
             Responder responder) {
         // An opt-out is honored whatever the device's request rate.
-        optOuts.recordOptOutState(deviceIndex, keyGeneration, request.status());
+        optOuts.recordOptOutState(deviceIndex, keyGeneration, request.status(), /* isLatestSync= */ link != null);
         if (!tryAdmitRequest(deviceIndex)) {
             responder.skipReply();
             return;
@@ -219,7 +219,7 @@ public final class GatewayShard implements Worker {
 
     /** Records a confirmation, unless the device has exceeded its rate limit. An opt-out is honored in any case. */
     public void handleConfirmation(int deviceIndex, int keyGeneration, StatusView status) {
-        optOuts.recordOptOutState(deviceIndex, keyGeneration, status);
+        optOuts.recordOptOutState(deviceIndex, keyGeneration, status, /* isLatestSync= */ false);
         if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             counters.incrementCount(GatewayCounter.CONFIRMATIONS);
             recorder.recordStatus(deviceIndex, status);

@@ -1,12 +1,10 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.protocol.message.StatusView;
 
 /** Withholds curtailments from the devices of one shard that report an opt-out, and submits it to the control log. */
 final class OptOutRecorder {
     private final ControlReplica control;
-    private final DeviceRegistry registry;
     private final BarrierScheduler barriers;
     private final DeviceSlots slots;
     private final SessionStates sessions;
@@ -16,16 +14,20 @@ final class OptOutRecorder {
         this.barriers = barriers;
         this.slots = slots;
         this.sessions = sessions;
-        registry = control.getState().getRegistry();
     }
 
-    void recordOptOutState(int deviceIndex, int keyGeneration, StatusView status) {
-        if (status.optOutCounter() > 0) {
+    /** @param isLatestSync whether {@code status} may end the opt-out of a device that does not count its changes */
+    void recordOptOutState(int deviceIndex, int keyGeneration, StatusView status, boolean isLatestSync) {
+        if (status.optOutCounter() > 0 || status.isOptedOut()) {
             sessions.recordOptOutState(slots.getSlot(deviceIndex), keyGeneration, status);
-            // Before the catch-up, the key may be a revoked one. The device repeats its counter in every status.
-            if (barriers.hasCaughtUp() && status.optOutCounter() > registry.getOptOutCounter(deviceIndex)) {
-                control.submitLocalOptOut(deviceIndex, keyGeneration, status.optOutCounter(), status.isOptedOut());
-            }
+        } else if (isLatestSync) {
+            sessions.clearUncountedOptOut(slots.getSlot(deviceIndex));
+        } else {
+            return;
+        }
+        // Before the catch-up, the key may be a revoked one. The device repeats its state in every status.
+        if (barriers.hasCaughtUp()) {
+            control.submitLocalOptOut(deviceIndex, keyGeneration, status.optOutCounter(), status.isOptedOut());
         }
     }
 }

@@ -61,6 +61,12 @@ final class SessionStates {
         }
     }
 
+    void clearUncountedOptOut(int slot) {
+        if (slot < optOutReports.length && optOutReports[slot] == 1) {
+            optOutReports[slot] = 0;
+        }
+    }
+
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
     boolean isOptedOut(int slot, int deviceIndex) {
         return (optOutReports[slot] & 1) != 0

@@ -9,6 +9,7 @@ import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -129,7 +130,7 @@ public final class ControlLog implements ControlPlane {
 
     @Override
     public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
-        if (isUncommitted(deviceIndex, counter)) {
+        if (OptOutReports.isUncommitted(state, deviceIndex, counter, isOptedOut)) {
             optOuts.offer(new LocalOptOut(deviceIndex, keyGeneration, counter, isOptedOut));
         }
     }
@@ -211,7 +212,8 @@ public final class ControlLog implements ControlPlane {
         LocalOptOutEntry.Builder batch = LocalOptOutEntry.newBuilder();
         optOuts.drain(
                 optOut -> {
-                    if (isUncommitted(optOut.deviceIndex(), optOut.counter())) {
+                    if (OptOutReports.isUncommitted(
+                            state, optOut.deviceIndex(), optOut.counter(), optOut.isOptedOut())) {
                         batch.addDeviceIndexes(optOut.deviceIndex())
                                 .addCounters(optOut.counter())
                                 .addKeyGenerations(optOut.keyGeneration())
@@ -235,11 +237,6 @@ public final class ControlLog implements ControlPlane {
                         .setRevision(spec.getRevision())
                         .setTargetWatts(spec.getTargetWatts())
                         .build()));
-    }
-
-    private boolean isUncommitted(int deviceIndex, int counter) {
-        return Integer.compareUnsigned(counter, state.getRegistry().getOptOutCounter(deviceIndex)) > 0
-                && state.getRegistry().isOwned(deviceIndex);
     }
 
     /**

@@ -125,7 +125,9 @@ final class ModelGateway implements ControlReplica {
 
     @Override
     public void submitLocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {
-        throw new UnsupportedOperationException("No device of the capacity model opts out");
+        if (isOptedOut) {
+            throw new UnsupportedOperationException("No device of the capacity model opts out");
+        }
     }
 
     private static GatewaySettings scaleSettings(int scale) {
