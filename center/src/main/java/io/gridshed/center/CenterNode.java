@@ -39,9 +39,14 @@ public final class CenterNode {
 
     public static RunningNode startNode(NodeContext context) throws IOException {
         return RunningNode.startNode(context, (_, closer) -> {
-            closer.register(RpcServer.startServer(
-                    context.node(), context.secrets(), List.of(new WallClockService(context.timeSource())))::close);
-            return startSubsystems(context, closer, () -> new FilePageStore(context.dataDirectory()));
+            var tokenChecks = new TokenCheckService();
+            closer.register(
+                    RpcServer.startServer(
+                            context.node(),
+                            context.secrets(),
+                            List.of(new WallClockService(context.timeSource()), tokenChecks))::close);
+            return tokenChecks.attachApi(
+                    startSubsystems(context, closer, () -> new FilePageStore(context.dataDirectory())));
         });
     }
 

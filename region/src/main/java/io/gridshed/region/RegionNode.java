@@ -7,6 +7,7 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestStreams;
 import io.gridshed.gateway.udp.StartupListener;
+import io.gridshed.region.control.CellRevocations;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.observation.CellQueryExecutor;
@@ -89,6 +90,7 @@ public final class RegionNode {
 
         List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         routes.addAll(control.createRoutes());
-        return new RunningNode.OperatorApi(routes, logs, control.getAuditRecorder(), control::isTokenRevoked);
+        return new RunningNode.OperatorApi(
+                routes, logs, control.getAuditRecorder(), new CellRevocations(state, context.channels()));
     }
 }
