@@ -20,4 +20,7 @@ the removal again, whereas it recovers a new exemption from the cell. It was not
 **Cost.** One status call per region for each import, and one duplicate per row and partition. The region may still have got a skipped exemption
 over a link that only another center node has; the import is then `pending`, and must be repeated.
 
+The simulation now imports medical lists, and repeats one after a removal. With `simulator/reverts/medical-list-after-removal.patch` it fails after
+21 seeds from 1001. Two earlier workloads, which repeated the list after only half of the removals, found nothing in about 140 seeds each.
+
 **Tests.** `ProtectiveImportTest`: `keepsAMedicalListThatFollowsARemovalInACutOffRegion` and `keepsAMedicalListThatFollowsAnUnmergedRemoval`.

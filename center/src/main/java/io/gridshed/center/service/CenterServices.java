@@ -31,7 +31,7 @@ public record CenterServices(
                 new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica),
                 new DeviceImporter(context, settings, replica, links),
                 new ExemptionService(settings, replica),
-                new ExemptionImporter(context.config(), settings, replica, links),
+                new ExemptionImporter(context, settings, replica, links),
                 new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),
                 new TokenService(

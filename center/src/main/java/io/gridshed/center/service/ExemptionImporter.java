@@ -22,6 +22,7 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +40,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -56,6 +58,7 @@ public final class ExemptionImporter {
     private static final Duration DELIVERY_PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
     private final List<ZoneId> zones;
+    private final RandomGenerator random;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
@@ -66,9 +69,13 @@ public final class ExemptionImporter {
     public record Options(
             String principal, String fileName, @Nullable DateFormat dateFormat, boolean isDryRun) {}
 
-    ExemptionImporter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+    ExemptionImporter(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.links = links;
-        zones = config.regions().stream().map(RegionConfig::timeZone).distinct().toList();
+        random = context.runtime().getRandom();
+        zones = context.config().regions().stream()
+                .map(RegionConfig::timeZone)
+                .distinct()
+                .toList();
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);
@@ -231,7 +238,7 @@ public final class ExemptionImporter {
         }
 
         private String commitRow(ExemptionRequest request) {
-            var caller = new Caller(options.principal(), UUID.randomUUID().toString());
+            var caller = new Caller(options.principal(), new UUID(random.nextLong(), random.nextLong()).toString());
             Restriction restriction = createRestriction(caller.requestId(), request);
             return runner.commitRequest(
                             caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction))

@@ -119,10 +119,22 @@ record ConvergenceChecker(
                 .filter(state -> isOwner(state.getRegistry(), home.deviceId))
                 .toList();
         return describeUnless(owners.size() == 1, "has owner_count=" + owners.size())
+                .or(() -> findFirst(SimulatedCluster.REGIONS, region -> findMissingRedirect(home, region)))
                 .or(() -> describeUnless(home.isConnected(), "is not connected"))
                 .or(() -> describeUnless(hasUploadedReadings(home), "has unacknowledged readings"))
                 .or(() -> findShadowDifference(home, owners.getFirst()))
                 .map(reason -> "device_id=" + home.deviceId + " " + reason);
+    }
+
+    /** A device may have any former region's nodes as its bootstrap nodes. */
+    private Optional<String> findMissingRedirect(SimulatedHome home, String region) {
+        DeviceRegistry registry = cluster.getCellState(region).getRegistry();
+        int deviceIndex = registry.findDeviceIndex(home.deviceId);
+        return describeUnless(
+                deviceIndex == DeviceIdTable.NOT_FOUND
+                        || registry.isOwned(deviceIndex)
+                        || !registry.getDestinationRegion(deviceIndex).isEmpty(),
+                "has no redirect in region=" + region);
     }
 
     private Optional<String> findShadowDifference(SimulatedHome home, RegionStateMachine owner) {

@@ -143,7 +143,7 @@ final class RegistryRequests extends RequestSource {
         findRegion(home).ifPresent(region -> removeDevice(home, () -> enrollAgain(home, List.of(region), () -> {})));
     }
 
-    /** A removed device gets no redirect to another region, so its credentials are installed again. */
+    /** The device's credentials are installed again, as for a unit that is taken to another home. */
     void removeAndEnrollInAnyRegion() {
         SimulatedHome home = chooseHomes(homes.subList(1, homes.size())).getFirst();
         if (findRegion(home).isPresent() && busyHomes.add(home)) {
@@ -154,6 +154,11 @@ final class RegistryRequests extends RequestSource {
                     enrollAgain(home, SimulatedCluster.REGIONS, () -> installCredentials(home, /* isNewUnit= */ false));
             long removalMillis = context.getNow().minusSeconds(2).toEpochMilli();
             removeDevice(home, random.nextBoolean() ? enrollment : () -> awaitUploads(home, removalMillis, enrollment));
+            if (random.nextBoolean()) {
+                // The removal may still be pending then.
+                var row = Map.of(RegistryModel.REGION, random.chooseItem(SimulatedCluster.REGIONS));
+                operator.runLater(EventQueue.SECOND, () -> importRows(Map.of(home.deviceId, row), _ -> {}));
+            }
         }
     }
 
@@ -163,6 +168,12 @@ final class RegistryRequests extends RequestSource {
             home.awaitInstaller();
             rotateUntilAcknowledged(home);
         }
+    }
+
+    /** Starts the record of one attempt to import a file. */
+    Operation createImportOperation() {
+        imports.add(new Operation(CENTER, context.getNowMicros()));
+        return imports.getLast();
     }
 
     /** Voids the imports that were still pending when the center was lost. */
@@ -263,8 +274,7 @@ final class RegistryRequests extends RequestSource {
 
     /** An import has no idempotency key, so each attempt is an operation of its own. {@code rows} are by device. */
     private void importRows(Map<String, Map<String, String>> rows, Consumer<Outcome> listener) {
-        var operation = new Operation(CENTER, context.getNowMicros());
-        imports.add(operation);
+        Operation operation = createImportOperation();
         List<String> lines = new ArrayList<>();
         rows.forEach((deviceId, columns) -> {
             columns.forEach((column, value) -> model.registry.addWrite(operation, deviceId, column, value));

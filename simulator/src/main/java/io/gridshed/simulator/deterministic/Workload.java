@@ -15,6 +15,7 @@ final class Workload extends RequestSource {
     final ResultRequests results;
 
     private final ExemptionRequests exemptions;
+    private final MedicalListRequests medicalLists;
     private final OpenAdrRequests openAdr;
     private final SiteRecovery recovery;
 
@@ -24,6 +25,7 @@ final class Workload extends RequestSource {
         registry = new RegistryRequests(dependencies);
         results = new ResultRequests(dependencies);
         exemptions = new ExemptionRequests(dependencies);
+        medicalLists = new MedicalListRequests(dependencies, registry);
         openAdr = new OpenAdrRequests(dependencies);
         recovery = new SiteRecovery(dependencies, registry);
     }
@@ -58,6 +60,7 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.7, 12, exemptions::addRemovableExemption);
         repeatInSomeSeeds(0.5, 8, exemptions::removeExemption);
         repeatInSomeSeeds(0.3, 6, exemptions::reuseIdempotencyKey);
+        repeatInSomeSeeds(0.3, 8, medicalLists::sendRequest);
         repeatInSomeSeeds(0.4, 12, openAdr::sendRequest);
         repeatInSomeSeeds(0.8, 6, recovery::createBackup);
         repeatInSomeSeeds(0.5, 4, recovery::loseSite);

@@ -15,8 +15,11 @@ import java.util.function.ToLongFunction;
  * it names. It then covers that device whatever happens to it, until the exemption expires or is removed.
  */
 public final class ExemptionModel {
-    /** @param removals at the center for all devices, or at a region for those that it owns */
-    public record Entry(Operation operation, ExemptionRequest request, List<Operation> removals) {}
+    /**
+     * @param removals at the center for all devices, or at a region for those that it owns
+     * @param isListRow whether this is one import of a medical list's row. Its imports create one exemption or several.
+     */
+    public record Entry(Operation operation, ExemptionRequest request, List<Operation> removals, boolean isListRow) {}
 
     /** Exceeds the error of the servers' time. */
     private static final long EXPIRY_MARGIN_MICROS = 2_000_000;
@@ -32,8 +35,13 @@ public final class ExemptionModel {
 
     /** The reason of {@code request} identifies the exemption. */
     public Entry addExemption(Operation operation, ExemptionRequest request) {
-        entries.add(new Entry(operation, request, new ArrayList<>()));
+        entries.add(new Entry(operation, request, new ArrayList<>(), /* isListRow= */ false));
         return entries.getLast();
+    }
+
+    /** @param removals of all exemptions with the reason of {@code request}; the caller adds later ones */
+    public void addListRow(Operation operation, ExemptionRequest request, List<Operation> removals) {
+        entries.add(new Entry(operation, request, removals, /* isListRow= */ true));
     }
 
     /** Returns an acknowledged exemption that forbids {@code curtailment}. */
@@ -59,7 +67,10 @@ public final class ExemptionModel {
                     && entry.request().eventId() == null
                     && isCovered(entry, deviceId, toMicros, Operation::getCommittedMicros)) {
                 differences.add("lacks " + entry.request());
-            } else if (isListed && !mayBeCovered(entry, deviceId, fromMicros)) {
+            } else if (isListed
+                    && entries.stream()
+                            .filter(other -> other.request().equals(entry.request()))
+                            .noneMatch(other -> mayBeCovered(other, deviceId, fromMicros))) {
                 differences.add("must not have " + entry.request());
             }
         }
@@ -104,6 +115,8 @@ public final class ExemptionModel {
         Register<String> region = registry.getRegister(deviceId, RegistryModel.REGION);
         return entry.removals().stream()
                 .filter(removal -> !removal.isRefused())
+                .filter(removal ->
+                        removal.getCommittedMicros() >= entry.operation().getSentMicros())
                 .filter(removal -> removal.isAtCenter()
                         || region.findDeliveredValues(removal.getSentMicros(), removal.getCommittedMicros())
                                 .contains(removal.getSite()))
@@ -117,7 +130,9 @@ public final class ExemptionModel {
                 .findDeliveredValues(entry.operation().getSentMicros(), timeMicros);
         return !entry.operation().isRefused()
                 && timeMicros - EXPIRY_MARGIN_MICROS < getExpiryMicros(entry)
-                && entry.removals().stream().noneMatch(removal -> removal.isAtCenter() && removal.isAcknowledged())
+                && (entry.isListRow()
+                        || entry.removals().stream()
+                                .noneMatch(removal -> removal.isAtCenter() && removal.isAcknowledged()))
                 && (entry.request().deviceIds().contains(deviceId)
                         || !Collections.disjoint(homeIds, entry.request().homeIds()));
     }
