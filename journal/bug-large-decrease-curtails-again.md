@@ -7,7 +7,23 @@
 **Cause.** After a decrease by more than half, `ShedTrend` extrapolates the measured fall of the shed. For loads that return at once, that fall is
 one step, which it took for a rate. The minimum on time then kept the added devices.
 
-**Fix.** The forecast fall is limited to what the releases can still cause, plus the extrapolated fall that no command explains. Both are 0 once
-constant loads have returned. For thermostats that restart over many minutes, the limit is above the measured rate.
+**Fix.** The forecast fall is limited to what the released devices still shed, plus their measured rebound. Both are 0 once constant loads have returned.
+
+The first attempt limited it by a second trend instead: the fall that no command explains. It held constant loads too, but deepened the dip of
+thermostats 15 minutes after the decrease, when the settling curves stop tracking the release.
+
+These are the lowest true shed of `DecreaseStudy`, as a share of the new target, with one seed each:
+
+| Fleet, devices, seed | Decrease, minute | Before | First attempt | Fix | Standard error |
+|---|---|---|---|---|---|
+| `field`, 200,000, 3 | 60%, 10 | 100.3% | 97.8% | 100.1% | 1.8% |
+| `field`, 200,000, 3 | 85%, 10 | 107.0% | 98.2% | 107.4% | 5% |
+| `field`, 200,000, 3 | 90%, 20 | 113.3% | 113.1% | 113.3% | 7% |
+| `slow`, 100,000, 3 | 85%, 15 | 97.8% | | 97.7% | 7% |
+| `steady`, 50,000, 3 | 85%, 7 | 98.8% | | 98.7% | 0.7% |
+| `physical`, 200,000, 6 | 85%, 7 | 88.5% | | 87.6% | 6% |
+| `physical`, 200,000, 6 | 95%, 7 | 67.9% | | 65.0% | 17% |
+
+The column "Fix" includes the other controller fixes of the same release. In the `steady` run, the shed one minute after the decrease fell from 270% to 228%.
 
 **Test.** `TargetHoldTest.addsNothingAfterADecreaseHasReachedItsTarget`, with 100 to 20,000 devices and decreases of 10% to 95%.

@@ -22,5 +22,8 @@ Two designs were rejected without being built:
 **Cost.** The handover needs the cell at the begin. If the cell is down then, the busy devices stay with the running event until their leases end.
 If that event ends at the same instant without a restore window, and the program has a rest, its devices rest instead of being taken over.
 
+A related lead reproduced, and is unchanged: an event of priority 80 gets no device on a feeder that a lower priority has fully used. That feeder
+has no control, so the event's shed could be neither held nor verified. It reports the shortfall, and the devices stay curtailed.
+
 **Tests.** `TargetHoldTest.holdsARunningEventUntilAScheduledEmergencyBeginsAndThenHandsOver` and
 `ProgramUsageTest.leavesACurtailedDeviceWithItsEventUntilTheScheduledOneBegins`.

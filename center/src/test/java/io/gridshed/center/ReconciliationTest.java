@@ -13,6 +13,7 @@ import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.http.ProblemException;
@@ -31,10 +32,13 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.protocol.message.DeviceType;
@@ -201,6 +205,45 @@ class ReconciliationTest {
     }
 
     @Test
+    void shortensACancelRampToWhatEveryLeaseCovers() {
+        var _ = createEmergency(services, Scope.ALL);
+
+        OperationResponse response =
+                services.events().cancelEvent(createCaller("cancel"), "E1", new CancelRequest(3600L, null));
+
+        Duration covered = ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL);
+        assertThat(north.events.values())
+                .extracting(EventSpec::getCancelRampMillis)
+                .containsExactly(covered.toMillis());
+        assertThat(response.event().hardEnd())
+                .isBefore(Instant.now().plus(covered).plusSeconds(2));
+    }
+
+    @Test
+    void needsNoConfirmationForAnAmendThatRepeatsTheStartOfARunningEvent() {
+        Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() - 1800);
+        var event = EventRecord.newBuilder()
+                .setEventId("E1")
+                .setTargetWatts(1_000_000)
+                .setStartMillis(start.toEpochMilli())
+                .setEndMillis(start.plusSeconds(3600).toEpochMilli());
+        var _ = new RequestRunner(leaderReplica)
+                .commitRequest(
+                        createCaller("create"),
+                        "create_event",
+                        "E1",
+                        operation -> operation
+                                .getCreateEventBuilder()
+                                .setEvent(event)
+                                .putCapacityWatts("north", 1e6));
+
+        OperationResponse response = services.events()
+                .amendEvent(createCaller("amend"), "E1", new AmendRequest(0.5, start, null, null, null, null));
+
+        assertThat(response.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
     void reviewsTheSharesOfManyEventsWithoutWaitingForEachStatus() {
         for (int i = 0; i < 10; i++) {
             var _ = services.events()
@@ -218,7 +261,7 @@ class ReconciliationTest {
         south.capacityWatts = 250_000;
         startReconciler(new RegionLinks(context, LONG_TIMEOUT));
 
-        waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 200_000));
+        waitUntil().until(() -> south.events.values().stream().allMatch(spec -> spec.getTargetWatts() == 237_500));
     }
 
     @Test
@@ -373,8 +416,8 @@ class ReconciliationTest {
         south.capacityWatts = 250_000;
 
         waitUntil()
-                .until(() -> south.events.get("E1").getTargetWatts() == 200_000
-                        && north.events.get("E1").getTargetWatts() == 800_000);
+                .until(() -> south.events.get("E1").getTargetWatts() == 237_500
+                        && north.events.get("E1").getTargetWatts() == 762_500);
         assertThat(services.events().getEventStatus("E1", 0, Duration.ZERO).shortfallMw())
                 .isZero();
         north.capacityWatts = 500_000;

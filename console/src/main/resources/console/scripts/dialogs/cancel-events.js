@@ -36,7 +36,7 @@ export function openCancelDialog(context, resource) {
       ]),
       html.div(
         { class: "field-grid" },
-        renderField("Ramp (min)", { ...RAMP_INPUT, name: "ramp" }, "Blank: at once."),
+        renderField("Ramp (min)", { ...RAMP_INPUT, name: "ramp" }, "Blank: at once. Over 7 is shortened to 7."),
         renderField("Reason", { ...TEXT_INPUT, name: "reason" }, "Optional; for the audit log."),
       ),
       renderCutOffWarnings(context, regions),

@@ -14,6 +14,7 @@ import io.gridshed.center.openadr.StepGuards.Extent;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.core.center.EventTable;
@@ -367,7 +368,9 @@ final class EventDispatcher {
     }
 
     private static void setRestoreRamp(OperatorRequest.Builder operation, EventRecord cancelled) {
-        operation.getOpenadrChangeBuilder().setCancelRampMillis(cancelled.getRestoreWindowMillis());
+        operation
+                .getOpenadrChangeBuilder()
+                .setCancelRampMillis(CancelRequest.limitRampMillis(cancelled.getRestoreWindowMillis()));
     }
 
     private EventRequest createRequest(

@@ -11,6 +11,7 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.RegionEventStatus;
@@ -79,8 +80,14 @@ final class ShareRebalancer {
                     && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING
                     && !EventTable.isUndelivered(share)
                     && !EventTable.isClosed(share);
-            double capacityWatts = status.getLastRound().getMeasurement().getCapacityWatts();
-            loads.put(region, new RegionShares.RegionLoad(share.getWatts(), capacityWatts, isAdjustable));
+            RoundMeasurement measurement = status.getLastRound().getMeasurement();
+            loads.put(
+                    region,
+                    new RegionShares.RegionLoad(
+                            share.getWatts(),
+                            measurement.getCapacityWatts(),
+                            measurement.getPausedWatts(),
+                            isAdjustable));
         });
         return RegionShares.rebalanceShares(loads)
                 .map(shares -> RebalanceShares.newBuilder()

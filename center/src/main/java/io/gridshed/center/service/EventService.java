@@ -74,7 +74,12 @@ public final class EventService {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }
         return markStoppedEvent(runRequest(caller, "amend_event", List.of(eventId, request), operation -> {
-            if (!quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
+            // A request may repeat the event's start, which changes nothing however long ago it was.
+            boolean isStartUnchanged = amendment.hasStartMillis()
+                    && replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                            .filter(event -> event.getStartMillis() == amendment.getStartMillis())
+                            .isPresent();
+            if (isStartUnchanged || !quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
                 operation.setAmendEvent(amendment);
             }
         }));

@@ -133,14 +133,21 @@ public final class EventCommand {
                 names = "--ramp",
                 paramLabel = "DURATION",
                 converter = Converters.Seconds.class,
-                description = "Devices return over this time (default: at once).")
+                description =
+                        "Devices return over this time (default: at once). A ramp over 7 minutes is shortened to that.")
         private @Nullable Long rampS;
 
         @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the audit log.")
         private @Nullable String reason;
 
         final CancelRequest createRequest() {
-            return new CancelRequest(rampS, reason);
+            var request = new CancelRequest(rampS, reason);
+            if (rampS != null && rampS > CancelRequest.MAX_EFFECTIVE_RAMP_S) {
+                getErr().printf(
+                                "gridshed: --ramp is shortened to %d s, because no lease is renewed after a cancel%n",
+                                CancelRequest.MAX_EFFECTIVE_RAMP_S);
+            }
+            return request;
         }
     }
 

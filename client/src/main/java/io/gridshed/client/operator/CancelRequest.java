@@ -6,18 +6,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request to cancel an event, at the center or at one region.
  *
- * @param rampS seconds over which devices return; at once if absent
+ * @param rampS seconds over which devices return; at once if absent. A ramp over 420 s is shortened to that.
  */
 public record CancelRequest(@Nullable Long rampS, @Nullable String reason) {
     public static final CancelRequest IMMEDIATE = new CancelRequest(null, null);
+
+    /** No lease is renewed after a cancel, and one that is due for renewal may end this soon. */
+    public static final long MAX_EFFECTIVE_RAMP_S = 420;
 
     public CancelRequest {
         Checks.checkRange("ramp_s", rampS, 0, EventRequest.MAX_RESTORE_WINDOW_S);
         Checks.checkText("reason", reason);
     }
 
+    /** Returns the part of {@code rampMillis} that the devices' leases cover. */
+    public static long limitRampMillis(long rampMillis) {
+        return Math.min(rampMillis, MAX_EFFECTIVE_RAMP_S * 1000);
+    }
+
     @JsonIgnore
     public long getRampMillis() {
-        return rampS == null ? 0 : rampS * 1000;
+        return rampS == null ? 0 : limitRampMillis(rampS * 1000);
     }
 }

@@ -44,7 +44,7 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
         // A waived device counts as never selected. It is early in the order, so a postponed event takes it first.
         RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.waived());
         RoaringBitmap reusable = Bitmaps.filterBitmap(
-                RoaringBitmap.andNot(RoaringBitmap.and(available, used), resting),
+                RoaringBitmap.and(available, used),
                 deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT
                         && !index.isRotationDue(
                                 deviceIndex,
@@ -53,7 +53,8 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
                 index.getStrata(),
                 availability,
                 RoaringBitmap.andNot(available, used),
-                reusable,
+                RoaringBitmap.andNot(reusable, resting),
+                RoaringBitmap.and(reusable, resting),
                 releasable,
                 rotating,
                 used);

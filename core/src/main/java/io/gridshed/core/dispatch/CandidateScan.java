@@ -32,6 +32,16 @@ record CandidateScan(
         DeviceCounts useCounts = overlaps.countUses(inScope);
         RoaringBitmap eligible = useCounts.findPositive();
         eligible.or(state.filterEligibleDevices(spec, RoaringBitmap.andNot(inScope, eligible), nowMillis));
+        return scanDevices(state, eligible, useCounts, nowMillis);
+    }
+
+    /** Scans for an event that selects at {@code selectionMillis}, when the present events may have ended and rests passed. */
+    static CandidateScan scanAhead(RegionState state, EventSpec spec, long selectionMillis, long nowMillis) {
+        return scanDevices(state, state.findEligibleDevices(spec, selectionMillis), new DeviceCounts(), nowMillis);
+    }
+
+    private static CandidateScan scanDevices(
+            RegionState state, RoaringBitmap eligible, DeviceCounts useCounts, long nowMillis) {
         Presence presence = state.getCandidateTable().presence();
         RoaringBitmap candidates = presence.filterMeasurable(eligible);
         IntSummaryStatistics unreportedWatts = RoaringBitmap.andNot(eligible, presence.reportingDevices()).stream()

@@ -12,6 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param unused available, and never selected by this event; includes the holdouts
  * @param reusable available, released by this event and allowed to start again
+ * @param paused would be reusable, but are within their minimum off time
  * @param releasable assigned, reachable and past their minimum on time
  * @param rotating assigned, and to be released now because of their program's duration limit
  * @param selected ever selected by this event
@@ -21,13 +22,14 @@ record DevicePools(
         Availability availability,
         RoaringBitmap unused,
         RoaringBitmap reusable,
+        RoaringBitmap paused,
         RoaringBitmap releasable,
         RoaringBitmap rotating,
         RoaringBitmap selected) {
     /** Returns the pools of an event that has selected no device. */
     static DevicePools createInitialPools(Strata strata, Availability availability) {
         var none = new RoaringBitmap();
-        return new DevicePools(strata, availability, availability.eligible(), none, none, none, none);
+        return new DevicePools(strata, availability, availability.eligible(), none, none, none, none, none);
     }
 
     /** @param responses parallel to the strata */

@@ -7,6 +7,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Holdout;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,16 +59,39 @@ final class DeviceSelector {
     private final AtomicLong firstReportMillis = new AtomicLong(Long.MAX_VALUE);
 
     private final long presenceTimeoutMillis;
+    private final Duration roundInterval;
 
     DeviceSelector(RegionState state, DispatchSettings settings) {
         this.state = state;
         overlaps = new OverlapIndex(state);
         surveys = new SurveyCache(state, overlaps);
         presenceTimeoutMillis = settings.presenceTimeout().toMillis();
+        roundInterval = settings.roundInterval();
     }
 
     CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
         return recordSurvey(surveys.getSurvey(spec, nowMillis));
+    }
+
+    /** Returns the survey that an event would take at {@code selectionMillis}, if the same devices reported. */
+    CandidateSurvey forecastSurvey(EventSpec spec, long selectionMillis, long nowMillis) {
+        return recordSurvey(CandidateSurvey.takeSurvey(
+                state,
+                CandidateScan.scanAhead(state, spec, selectionMillis, nowMillis),
+                overlaps.getHoldoutKey(),
+                CandidateSurvey.ClassSize.ZERO));
+    }
+
+    /** Returns what an event may take from the result of {@link #forecastSurvey}. */
+    Availability forecastAvailability(EventSpec spec, CandidateSurvey survey) {
+        var overlap = new OverlapIndex.Overlap(new RoaringBitmap(), Holdout.NONE);
+        return createAvailability(
+                spec,
+                survey.strata(),
+                survey.holdout(),
+                overlap,
+                survey.strata().getCandidates(),
+                false);
     }
 
     /** Surveys the whole region if that is due, and discards the indexes of the events that have stopped running. */
@@ -125,7 +149,7 @@ final class DeviceSelector {
             }
         }
         indexesByEventId.put(event.getEventId(), index);
-        index.indexChanges(event, state);
+        index.indexChanges(event, state, roundInterval);
 
         Strata strata = index.getStrata();
         var overlap = overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap());

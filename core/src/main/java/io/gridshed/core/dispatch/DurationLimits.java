@@ -14,6 +14,9 @@ final class DurationLimits {
     /** Devices leave over this last part of their duration limit. Otherwise a whole round would leave at one instant. */
     static final double ROTATION_WINDOW_FRACTION = 0.25;
 
+    /** Inherited limits are reached together, whatever the event's size, so they get at least this many rounds. */
+    private static final int MINIMUM_INHERITED_ROUND_COUNT = 10;
+
     /** Each stratum is sampled at no more than this many evenly spaced ranks. */
     private static final int SAMPLE_COUNT = 1000;
 
@@ -52,5 +55,24 @@ final class DurationLimits {
             }
         }
         return rotatedCount / Math.max(1, totalCount);
+    }
+
+    /**
+     * Returns how long before its limit a device is replaced.
+     *
+     * @param limitMillis that of the device's program, or 0 if it has been removed since
+     * @param remainingMillis from the device's begin in this event to its limit; less than {@code limitMillis} if inherited
+     * @param uniform the device's random value in [0, 1)
+     */
+    static long computeRotationLeadMillis(long limitMillis, long remainingMillis, long roundMillis, double uniform) {
+        double windowMillis = ROTATION_WINDOW_FRACTION * (limitMillis == 0 ? remainingMillis : limitMillis);
+        if (remainingMillis + roundMillis < limitMillis) {
+            windowMillis = Math.min(
+                    (double) remainingMillis,
+                    Math.max(windowMillis, (double) MINIMUM_INHERITED_ROUND_COUNT * roundMillis));
+        }
+        // A device that is due after the last round before its limit would end without a replacement.
+        double minimumMillis = windowMillis < 2 * roundMillis ? 0 : roundMillis;
+        return (long) (minimumMillis + uniform * (windowMillis - minimumMillis));
     }
 }

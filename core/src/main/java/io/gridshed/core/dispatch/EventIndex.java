@@ -5,6 +5,7 @@ import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowTable;
@@ -13,13 +14,15 @@ import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.KeyedOrder;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Per-device views of one event's design and history, in 12 to 17 bytes per member of its strata, which may be
+ * Per-device views of one event's design and history, in 16 to 21 bytes per member of its strata, which may be
  * restricted to a partition. It is derived from the log alone. Not thread-safe.
  */
 final class EventIndex {
@@ -38,7 +41,11 @@ final class EventIndex {
     /** Seconds from the survey until each selected device should leave the event, or {@link Integer#MAX_VALUE}. */
     private int[] rotationSeconds = {};
 
+    /** The same until it reaches its duration limit. */
+    private int[] limitSeconds = {};
+
     private int indexedChangeCount;
+    private long indexedBeginMillis;
 
     EventIndex(EventDesign design, Strata strata) {
         this.design = design;
@@ -62,22 +69,27 @@ final class EventIndex {
     }
 
     /** Takes in the changes of {@code event}, which must have selected a device, that are new since the last call. */
-    void indexChanges(RegionEvent event, RegionState state) {
-        if (stratumIndexes.length == 0) {
+    void indexChanges(RegionEvent event, RegionState state, Duration roundInterval) {
+        long beginMillis = CommandTimes.getPlannedBeginMillis(event);
+        // An earlier begin moves every duration limit.
+        if (stratumIndexes.length == 0 || beginMillis < indexedBeginMillis) {
             allocateArrays();
+            indexedChangeCount = 0;
         }
-        Map<String, Long> limitMillisByProgram = new HashMap<>();
+        indexedBeginMillis = beginMillis;
+        var started = new RoaringBitmap();
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
-            RoaringBitmap.and(change.addedDevices(), strata.getCandidates()).forEach((int deviceIndex) -> {
-                lastChangeIndexes[getSlot(deviceIndex)] = indexedChangeCount;
-                if (startCounts[getSlot(deviceIndex)]++ == 0) {
-                    long limitMillis = limitMillisByProgram.computeIfAbsent(
-                            state.getRegistry().getProgram(deviceIndex),
-                            name -> state.getProgram(name).getMaxEventDurationMillis());
-                    rotationSeconds[getSlot(deviceIndex)] = getRotationSeconds(
-                            deviceIndex, Math.max(change.timeMillis(), change.notBeforeMillis()), limitMillis);
-                }
+            int beginSeconds =
+                    toSeconds(Math.max(change.timeMillis(), Math.min(change.notBeforeMillis(), beginMillis)));
+            RoaringBitmap added = RoaringBitmap.and(change.addedDevices(), strata.getCandidates());
+            started.or(added);
+            added.forEach((int deviceIndex) -> {
+                int slot = getSlot(deviceIndex);
+                lastChangeIndexes[slot] = indexedChangeCount;
+                startCounts[slot]++;
+                // indexLimits replaces this by the device's rotation time.
+                rotationSeconds[slot] = beginSeconds;
             });
             RoaringBitmap.and(change.releasedDevices(), strata.getCandidates()).forEach((int deviceIndex) -> {
                 int slot = getSlot(deviceIndex);
@@ -89,6 +101,32 @@ final class EventIndex {
                 lastChangeIndexes[slot] = indexedChangeCount;
             });
         }
+        indexLimits(started, state.getLimitCohorts(event.getEventId()), state, roundInterval.toMillis());
+    }
+
+    /** Takes the limits from the state machine, since a device can inherit one from another event or region. */
+    private void indexLimits(
+            RoaringBitmap started, SortedMap<Long, RoaringBitmap> cohorts, RegionState state, long roundMillis) {
+        Map<String, Long> limitMillisByProgram = new HashMap<>();
+        cohorts.forEach((limitEndMillis, devices) -> {
+            RoaringBitmap limited = RoaringBitmap.and(started, devices);
+            started.andNot(limited);
+            limited.forEach((int deviceIndex) -> {
+                int slot = getSlot(deviceIndex);
+                long limitMillis = limitMillisByProgram.computeIfAbsent(
+                        state.getRegistry().getProgram(deviceIndex),
+                        name -> state.getProgram(name).getMaxEventDurationMillis());
+                limitSeconds[slot] = toSeconds(limitEndMillis);
+                long remainingMillis = 1000L * Math.max(0, limitSeconds[slot] - rotationSeconds[slot]);
+                double uniform = (HashCommon.murmurHash3(design.getOrderKey() + deviceIndex) >>> 11) * 0x1.0p-53;
+                rotationSeconds[slot] = toSeconds(limitEndMillis
+                        - DurationLimits.computeRotationLeadMillis(limitMillis, remainingMillis, roundMillis, uniform));
+            });
+        });
+        started.forEach((int deviceIndex) -> {
+            rotationSeconds[getSlot(deviceIndex)] = Integer.MAX_VALUE;
+            limitSeconds[getSlot(deviceIndex)] = Integer.MAX_VALUE;
+        });
     }
 
     /** Returns a candidate's position in per-device arrays, whose length is proportional to the number of candidates. */
@@ -153,24 +191,25 @@ final class EventIndex {
         return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[getSlot(deviceIndex)];
     }
 
+    /** Returns when a selected device reaches its duration limit, which is decades ahead if it has none. */
+    long getLimitEndMillis(int deviceIndex) {
+        return design.getSurveyMillis() + 1000L * limitSeconds[getSlot(deviceIndex)];
+    }
+
     private void allocateArrays() {
         int slotCount = strata.getCandidates().getCardinality();
         stratumIndexes = new char[slotCount];
         lastChangeIndexes = new int[slotCount];
         startCounts = new byte[slotCount];
         rotationSeconds = new int[slotCount];
+        limitSeconds = new int[slotCount];
         for (int i = 0; i < strata.getStratumCount(); i++) {
             char stratumIndex = (char) i;
             strata.getMembers(i).forEach((int deviceIndex) -> stratumIndexes[getSlot(deviceIndex)] = stratumIndex);
         }
     }
 
-    private int getRotationSeconds(int deviceIndex, long beginMillis, long limitMillis) {
-        if (limitMillis == 0) {
-            return Integer.MAX_VALUE;
-        }
-        double uniform = (HashCommon.murmurHash3(design.getOrderKey() + deviceIndex) >>> 11) * 0x1.0p-53;
-        double durationMillis = limitMillis * (1 - DurationLimits.ROTATION_WINDOW_FRACTION * uniform);
-        return (int) ((beginMillis - design.getSurveyMillis() + durationMillis) / 1000);
+    private int toSeconds(long timeMillis) {
+        return (int) ((timeMillis - design.getSurveyMillis()) / 1000);
     }
 }

@@ -81,8 +81,10 @@ final class EventSampler {
         // After a restart this node may never have heard the device. Its lease is then no newer than this node's first
         // round.
         long confirmedIndex = reports.observations().getConfirmedIndex(deviceIndex);
-        return event.getExpiryMillis(
-                deviceIndex, confirmedIndex == DeviceObservations.NONE ? firstSampleLogIndex : confirmedIndex);
+        return Math.min(
+                index.getLimitEndMillis(deviceIndex),
+                event.getExpiryMillis(
+                        deviceIndex, confirmedIndex == DeviceObservations.NONE ? firstSampleLogIndex : confirmedIndex));
     }
 
     private AssignmentChange getLastChange(int deviceIndex) {

@@ -84,11 +84,7 @@ final class FeedbackController {
                         0,
                         MAXIMUM_SAMPLING_RESERVE_FRACTION * targetWatts);
         double elapsedSeconds = (nowMillis - previous.getTimeMillis()) / 1000.0;
-        double unexplainedWatts = getPredictedWatts()
-                + estimate.departedWatts()
-                + estimate.withdrawnWatts()
-                - previous.getPredictedWatts();
-        trend = new ShedTrend(previous, estimate, settling, unexplainedWatts, roundIntervalSeconds, elapsedSeconds);
+        trend = new ShedTrend(previous, estimate, settling, roundIntervalSeconds, elapsedSeconds);
         // A prediction without settling curves, as release 0.1.0 logged it, is not comparable with this one.
         if (!previous.hasPredictedWatts()
                 || previous.getSettlingCount() == 0
@@ -103,7 +99,11 @@ final class FeedbackController {
         double weight = DRIFT_SMOOTHING
                 / (1 + adjustmentRatio * adjustmentRatio)
                 / (1 + settling.delaySeconds() / roundIntervalSeconds);
-        double surpriseWatts = unexplainedWatts - previous.getDriftWattsPerSecond() * elapsedSeconds;
+        double surpriseWatts = getPredictedWatts()
+                + estimate.departedWatts()
+                + estimate.withdrawnWatts()
+                - previous.getPredictedWatts()
+                - previous.getDriftWattsPerSecond() * elapsedSeconds;
         // A drift that was smoothed for a shorter delay is too noisy to extrapolate over the present one.
         double retainedFraction = Math.min(
                 1,
@@ -142,8 +142,7 @@ final class FeedbackController {
     double getForecastWatts() {
         return getPresentShedWatts()
                 + getPendingWatts()
-                + driftWattsPerSecond * (roundIntervalSeconds / 2 + settling.delaySeconds())
-                - estimate.departedWatts() / 2;
+                + driftWattsPerSecond * (roundIntervalSeconds / 2 + settling.delaySeconds());
     }
 
     /** Returns by how much the outstanding additions exceed their expected effect if all of them take effect. */

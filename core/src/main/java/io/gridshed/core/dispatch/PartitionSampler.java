@@ -41,7 +41,7 @@ final class PartitionSampler {
         }
         indexedDevices = devices;
         indexedChangeCount = event.changes().size();
-        index.indexChanges(event, state);
+        index.indexChanges(event, state, settings.roundInterval());
         RoaringBitmap usedByOthers = overlaps.findOverlap(
                         event.getEventId(), index.getStrata(), index.getFinishedOverlap())
                 .usedByOthers();

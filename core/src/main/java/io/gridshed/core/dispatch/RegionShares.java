@@ -22,9 +22,15 @@ public final class RegionShares {
      * One region's part in a running event.
      *
      * @param capacityWatts {@code RoundMeasurement.capacity_watts} of the region's newest round
+     * @param pausedWatts {@code RoundMeasurement.paused_watts} of that round
      * @param isAdjustable false if the region is cut off, has cancelled locally or has no round yet
      */
-    public record RegionLoad(long shareWatts, double capacityWatts, boolean isAdjustable) {}
+    public record RegionLoad(long shareWatts, double capacityWatts, double pausedWatts, boolean isAdjustable) {
+        /** Returns the largest share that leaves a margin. The devices that a lower share releases are part of it. */
+        double getLimitWatts() {
+            return Math.max(0, Math.min(capacityWatts, MAXIMUM_UTILIZATION * (capacityWatts + pausedWatts)));
+        }
+    }
 
     /** Splits {@code targetWatts} in proportion to capacity, or evenly if no region has any. */
     public static SortedMap<String, Long> splitTarget(long targetWatts, Map<String, Double> capacityWattsByRegion) {
@@ -71,7 +77,20 @@ public final class RegionShares {
             return Optional.empty();
         }
         var shares = new TreeMap<>(Maps.transformValues(loads, RegionLoad::shareWatts));
-        shares.putAll(splitTarget(targetWatts, Maps.transformValues(adjustable, RegionLoad::capacityWatts)));
-        return Optional.of(shares);
+        double limitWatts = adjustable.values().stream()
+                .mapToDouble(RegionLoad::getLimitWatts)
+                .sum();
+        if (limitWatts <= targetWatts) {
+            shares.putAll(splitTarget(targetWatts, Maps.transformValues(adjustable, RegionLoad::capacityWatts)));
+            return Optional.of(shares);
+        }
+        // Only the excess moves, because a region releases devices for whatever share it loses.
+        adjustable.forEach(
+                (region, load) -> shares.put(region, Math.min(load.shareWatts(), (long) load.getLimitWatts())));
+        long movedWatts = targetWatts
+                - adjustable.keySet().stream().mapToLong(shares::get).sum();
+        splitTarget(movedWatts, Maps.transformValues(adjustable, load -> load.getLimitWatts() - load.shareWatts()))
+                .forEach((region, watts) -> shares.merge(region, watts, Long::sum));
+        return movedWatts <= thresholdWatts ? Optional.empty() : Optional.of(shares);
     }
 }

@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -69,7 +70,7 @@ final class RoundControl {
         } else if (load.getAssignedWatts() > LIMIT_RELEASE_RATIO * load.getLimitWatts()) {
             decision.releaseFraction(1 - load.getLimitWatts() / load.getAssignedWatts());
         }
-        inputs.estimate().ifPresentOrElse(this::controlShed, this::repeatCapacity);
+        inputs.estimate().ifPresentOrElse(this::controlShed, this::controlUnknownShed);
         raiseAlarms();
     }
 
@@ -122,6 +123,7 @@ final class RoundControl {
                 .setSettlingWatts(controller.getSettlingWatts())
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
                 .setCapacityWatts(capacityWatts)
+                .setPausedWatts(decision.getYieldWatts(inputs.pools().paused()))
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));
     }
 
@@ -142,10 +144,36 @@ final class RoundControl {
         return correctionWatts > 0 && decision.addWatts(correctionWatts, load, headroomWatts);
     }
 
-    /** Without an estimate the round adds nothing, and reports the last known capacity. */
-    private void repeatCapacity() {
+    /**
+     * Without an estimate the round adds nothing, and releases only for a lower target. The last known capacity holds while the reports return after a restart.
+     * After that, the capacity is the expected shed of the curtailments that have not expired.
+     */
+    private void controlUnknownShed() {
         RoundMeasurement previous = event.rounds().getLast().measurement();
-        measurement.setCapacityWatts(previous.getCapacityWatts()).setShortfallWatts(previous.getShortfallWatts());
+        double expectedWatts = 0;
+        for (int i = 0; i < inputs.samples().size(); i++) {
+            expectedWatts += inputs.samples().get(i).countPossiblyCurtailed()
+                    * inputs.responses().get(i).additionWatts();
+        }
+        double surplusWatts =
+                Math.min(expectedWatts, previous.getTargetWatts()) - targetWatts + decision.getAdjustmentWatts();
+        if (previous.getTargetWatts() > targetWatts && surplusWatts > 0) {
+            decision.releaseWatts(surplusWatts);
+        }
+        measurement.setPausedWatts(decision.getYieldWatts(inputs.pools().paused()));
+        long sinceMillis = nowMillis - settings.presenceTimeout().toMillis();
+        boolean isLasting = event.rounds().reversed().stream()
+                .map(EventRound::measurement)
+                .takeWhile(earlier -> !earlier.hasShedWatts())
+                .anyMatch(earlier -> earlier.getTimeMillis() <= sinceMillis);
+        if (!isLasting) {
+            measurement.setCapacityWatts(previous.getCapacityWatts()).setShortfallWatts(previous.getShortfallWatts());
+            return;
+        }
+        double capacityWatts = Math.min(expectedWatts, previous.getCapacityWatts());
+        measurement
+                .setCapacityWatts(capacityWatts)
+                .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - capacityWatts));
     }
 
     private void raiseAlarms() {

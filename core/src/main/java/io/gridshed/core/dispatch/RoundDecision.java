@@ -8,6 +8,9 @@ import org.roaringbitmap.RoaringBitmap;
 final class RoundDecision {
     private static final int BISECTION_COUNT = 30;
 
+    /** Below 1 by less than the controller's deadband, so that a rounding error keeps no surplus device. */
+    private static final double WHOLE_DEVICE_FRACTION = 0.999;
+
     private final DevicePools pools;
     private final SupplyCurve supply;
     private final List<StratumResponse> responses;
@@ -54,13 +57,22 @@ final class RoundDecision {
         return supply.getWatts(additions) < requestedWatts;
     }
 
-    /** Releases the same share of every stratum's releasable devices. */
+    /**
+     * Releases the same share of every stratum's releasable devices. Additions round up to whole devices, so less than
+     * one device is not released: the next round would replace it.
+     */
     void releaseWatts(double watts) {
         double releasableWatts = 0;
+        double smallestWatts = Double.POSITIVE_INFINITY;
         for (int i = 0; i < releaseCounts.length; i++) {
             releasableWatts += (releasableCounts[i] - releaseCounts[i]) * getReleaseWatts(i);
+            if (releasableCounts[i] > releaseCounts[i]) {
+                smallestWatts = Math.min(smallestWatts, getReleaseWatts(i));
+            }
         }
-        releaseFraction(watts >= releasableWatts ? 1 : watts / releasableWatts);
+        if (watts >= WHOLE_DEVICE_FRACTION * smallestWatts) {
+            releaseFraction(watts >= releasableWatts ? 1 : watts / releasableWatts);
+        }
     }
 
     /** Releases {@code fraction} of the devices that are still releasable. */
@@ -89,7 +101,12 @@ final class RoundDecision {
         if (devices.isEmpty()) {
             return 0;
         }
-        int[] counts = pools.strata().countMembers(RoaringBitmap.and(takeAdditions(index), devices));
+        return getYieldWatts(RoaringBitmap.and(takeAdditions(index), devices));
+    }
+
+    /** Returns the shed that adding {@code devices} would supply. */
+    double getYieldWatts(RoaringBitmap devices) {
+        int[] counts = pools.strata().countMembers(devices);
         return supply.getWatts(new SupplyCurve.Allocation(counts, new int[counts.length]));
     }
 

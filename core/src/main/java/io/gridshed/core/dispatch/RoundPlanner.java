@@ -45,13 +45,22 @@ public final class RoundPlanner {
         selector = new DeviceSelector(state, settings);
     }
 
-    /** Returns what the region could deliver for {@code spec} if it began now. */
+    /** Returns what the region could deliver for {@code spec}, from the present load of the devices that will be eligible. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
+        long selectionMillis = RoundSchedule.getSelectionMillis(spec);
+        if (selectionMillis > nowMillis) {
+            CandidateSurvey survey = selector.forecastSurvey(spec, selectionMillis, nowMillis);
+            return quoteSurvey(spec, survey, selector.forecastAvailability(spec, survey), nowMillis);
+        }
         return quoteSurvey(spec, selector.getSurvey(spec, nowMillis), nowMillis);
     }
 
     private CapacityQuote quoteSurvey(EventSpec spec, CandidateSurvey survey, long nowMillis) {
-        Availability availability = selector.findAvailability(spec, survey, nowMillis);
+        return quoteSurvey(spec, survey, selector.findAvailability(spec, survey, nowMillis), nowMillis);
+    }
+
+    private CapacityQuote quoteSurvey(
+            EventSpec spec, CandidateSurvey survey, Availability availability, long nowMillis) {
         ResponseCurves curves = createCurves();
         SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
                 .createSupplyCurve(createPriors(survey.design(), survey.strata(), curves));
@@ -134,6 +143,13 @@ public final class RoundPlanner {
                 .setDefaultActions(settings.createDefaultActions())
                 .setControllerState(control.getControllerState())
                 .setMeasurement(control.getMeasurement());
+        if (!hasSelection && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {
+            // The center moves shares by this capacity, so it must be that of the start too.
+            double capacityWatts = quoteCapacity(spec, nowMillis).getCapacityWatts();
+            round.getMeasurementBuilder()
+                    .setCapacityWatts(capacityWatts)
+                    .setShortfallWatts(Math.max(0, spec.getTargetWatts() - capacityWatts));
+        }
         inputs.selection().describeSelection(event, added, round);
         return round.build();
     }

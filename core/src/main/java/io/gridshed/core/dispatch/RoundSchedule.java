@@ -21,13 +21,23 @@ public final class RoundSchedule {
 
     private static final long MAXIMUM_LEAD_MILLIS = 10 * 60_000;
 
+    /** A device that a routine round added this close to the end would be charged, and might never begin. */
+    private static final long FINAL_ROUND_MARGIN_MILLIS = 3000;
+
     private RoundSchedule() {}
 
     /** Returns whether {@code event} needs a round now. A new event or revision needs one at once. */
     public static boolean isRoundDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
         return event.isRunning()
                 && nowMillis < event.getSpec().getEndMillis()
-                && nowMillis >= getNextRoundMillis(event, settings);
+                && nowMillis >= getNextRoundMillis(event, settings)
+                && (nowMillis < event.getSpec().getEndMillis() - FINAL_ROUND_MARGIN_MILLIS
+                        || RoundQueue.isChanged(event));
+    }
+
+    /** Returns when the rounds of {@code spec} begin to select devices, apart from the lead of slow appliances. */
+    static long getSelectionMillis(EventSpec spec) {
+        return CommandTimes.getPlannedBeginMillis(spec, 0) - SELECTION_LEAD_MILLIS;
     }
 
     private static long getNextRoundMillis(RegionEvent event, DispatchSettings settings) {

@@ -26,10 +26,12 @@ final class SettlingModel {
 
     /**
      * @param residualWatts the shed of released devices, which ends without a further command, however late
+     * @param reboundWatts what the released devices of the other types draw above their controls
      * @param delaySeconds the mean time from an addition to the report of its effect
      */
-    record Forecast(Pending additions, Pending releases, double residualWatts, double delaySeconds) {
-        static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0);
+    record Forecast(
+            Pending additions, Pending releases, double residualWatts, double reboundWatts, double delaySeconds) {
+        static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0, 0);
     }
 
     private record TypeCommands(SettlingCohorts cohorts, SettlingCurve curve) {}
@@ -46,6 +48,7 @@ final class SettlingModel {
     private final List<TypeCommands> additions = new ArrayList<>();
     private final List<TypeCommands> releases = new ArrayList<>();
     private double residualWatts;
+    private double reboundWatts;
     private double curtailedWatts;
     private double delayWattSeconds;
 
@@ -100,7 +103,11 @@ final class SettlingModel {
         double delaySeconds = delayWattSeconds / Math.max(1, curtailedWatts);
         int horizonSteps = 1 + (int) (HORIZON_DELAYS * delaySeconds * 1000 / SettlingCurve.STEP_MILLIS);
         return new Forecast(
-                sumPending(additions, horizonSteps), sumPending(releases, horizonSteps), residualWatts, delaySeconds);
+                sumPending(additions, horizonSteps),
+                sumPending(releases, horizonSteps),
+                residualWatts,
+                reboundWatts,
+                delaySeconds);
     }
 
     private static Pending sumPending(List<TypeCommands> commands, int horizonSteps) {
@@ -159,6 +166,7 @@ final class SettlingModel {
         var curve = SettlingCurve.fromReleases(updated, responseTimeoutMillis);
         releases.add(new TypeCommands(cohorts, curve));
         residualWatts += Math.max(0, releasedShedWatts);
+        reboundWatts += Math.max(0, -releasedShedWatts);
         for (int i : stratumIndexes) {
             double controllableWatts = getControllableWatts(i);
             responses[i] = responses[i].withRebound(

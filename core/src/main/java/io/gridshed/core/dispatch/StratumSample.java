@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import com.google.common.primitives.Ints;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.proto.StratumAggregate;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The state of both arms of one stratum at one instant. The samples of disjoint sets of devices add up. */
@@ -63,6 +64,15 @@ final class StratumSample {
         long periodMillis = ResponseCurves.getPeriodMillis(settings);
         curtailed = new Cohorts(periodMillis);
         released = new Cohorts(periodMillis);
+    }
+
+    /** Returns the selected devices that are curtailed, are about to be, or may be without having reported it. */
+    int countPossiblyCurtailed() {
+        return IntStream.range(0, Cohorts.PERIOD_COUNT)
+                        .map(curtailed::countDevices)
+                        .sum()
+                + pendingAdditionCount
+                + uncoveredTreatedCount;
     }
 
     boolean hasControls() {

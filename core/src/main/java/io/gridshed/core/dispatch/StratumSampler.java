@@ -76,7 +76,7 @@ final class StratumSampler {
         long ageMillis = reports.nowMillis() - effectiveMillis;
         boolean isRecent = countTreatedDevice(deviceIndex);
         if (ageMillis < 0) {
-            sample.pendingAdditionCount += isRecent ? 1 : 0;
+            addScheduledDevice(deviceIndex, change, effectiveMillis, isRecent);
         } else if (measurement == PowerMeasurement.UNKNOWN) {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
         } else if (PowerMeasurement.isCurtailed(measurement)) {
@@ -132,6 +132,18 @@ final class StratumSampler {
                     ageMillis < (isConfirmed ? IN_FLIGHT_TIMEOUT_MILLIS : REPORTING_IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
         } else {
             addSilentCurtailedDevice(deviceIndex, ageMillis);
+        }
+    }
+
+    /** A silent device that holds its command begins by its own clock. One that lacks it could still receive it. */
+    private void addScheduledDevice(int deviceIndex, AssignmentChange change, long effectiveMillis, boolean isRecent) {
+        // After a restart, this node may never have heard the device.
+        boolean mayHoldCommand = reports.getLastMeasurement(deviceIndex) == PowerMeasurement.UNKNOWN
+                || reports.observations().getConfirmedIndex(deviceIndex) >= change.logIndex();
+        if (isRecent || (mayHoldCommand && leases.getExpiryMillis(deviceIndex) > effectiveMillis)) {
+            sample.pendingAdditionCount++;
+        } else {
+            sample.overdueDevices.add(deviceIndex);
         }
     }
 

@@ -126,7 +126,10 @@ final class Eligibility {
         if (restMillis == 0 || endMillis + restMillis <= timeMillis) {
             boolean isRestoring =
                     !holder.isRunning() || timeMillis >= holder.getSpec().getEndMillis();
-            return hasHigherPriority || (isRestoring && EventPriorities.isEmergency(spec));
+            return hasHigherPriority
+                    || (isRestoring && EventPriorities.isEmergency(spec))
+                    // The holder will have finished, and the rest counts from then.
+                    || holder.getHardEndMillis() + restMillis < timeMillis;
         }
         long beginMillis = Math.max(
                 CommandTimes.getPlannedBeginMillis(spec, 0), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
@@ -175,11 +178,18 @@ final class Eligibility {
         return shadow.getLimitEndMillis() == 0 ? RoundApplier.NO_LIMIT : shadow.getLimitEndMillis();
     }
 
+    /** Returns whether a season starts between the log's time and that of a forecast. It never does for an entry. */
+    private boolean isNewSeason(Program program) {
+        return program.getSeasonStartMillis() > data.header.getLoggedTimeMillis()
+                && program.getSeasonStartMillis() <= timeMillis;
+    }
+
     private boolean isWithinProgramLimits(int deviceIndex) {
         Program program = getProgram(deviceIndex);
         boolean isSeasonLimitReached = program.getMaxEventsPerSeason() > 0
                 && data.registry.getSeasonEventCount(deviceIndex) >= program.getMaxEventsPerSeason()
-                && !chargedDevices.contains(deviceIndex);
+                && !chargedDevices.contains(deviceIndex)
+                && !isNewSeason(program);
         // Rest separates different events. Rounds of one event have their own minimum off time.
         boolean isResting = program.getMinRestMillis() > 0
                 && data.registry.getLastReleaseMillis(deviceIndex) + program.getMinRestMillis() > timeMillis

@@ -40,6 +40,7 @@ final class EnrollmentApplier {
                 context.createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT).build();
         int firstNewIndex = data.registry.getDeviceCount();
         Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
+        Map<String, RoaringBitmap> joinedByProgram = new LinkedHashMap<>();
         var reassigned = new RoaringBitmap();
         for (DeviceRecord record : data.devices.prefetchRecords(records)) {
             int previousCount = data.devices.getDeviceIds().getCount();
@@ -54,6 +55,11 @@ final class EnrollmentApplier {
                 DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
                 if (!stored.equals(record)) {
                     updates.put(deviceIndex, record);
+                    if (context.formatVersion() >= 4 && !stored.getProgram().equals(record.getProgram())) {
+                        joinedByProgram
+                                .computeIfAbsent(record.getProgram(), _ -> new RoaringBitmap())
+                                .add(deviceIndex);
+                    }
                     if (!getCommandFields(stored).equals(getCommandFields(record))) {
                         reassigned.add(deviceIndex);
                     }
@@ -63,6 +69,7 @@ final class EnrollmentApplier {
         // Curtailments are derived from the columns, so the release must be visible before they change.
         data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
         updates.forEach(data.devices::setRecord);
+        joinedByProgram.forEach(data.programs::recountMembers);
         int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);
         data.restrictions.coverDevices(reassigned, data.registry);

@@ -44,6 +44,14 @@ final class ProgramStore {
         return stored.getIsSeasonPending() || startMillis == 0 ? stored.getPreviousSeasonStartMillis() : startMillis;
     }
 
+    /** Counts the events of devices that have joined a program from the start of its season. */
+    void recountMembers(String name, RoaringBitmap joined) {
+        long startMillis = getSeasonStartMillis(name);
+        if (startMillis != 0) {
+            SeasonCounter.recountEvents(devices, events, joined, startMillis);
+        }
+    }
+
     void putProgram(Program program, EntryContext context) {
         startDueSeasons(context);
         StoredProgram previous = programs.get(program.getName());

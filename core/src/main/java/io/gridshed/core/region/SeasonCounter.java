@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Derives the devices' season counts from the events' history, for a season start that may lie in the past. */
@@ -10,26 +11,40 @@ final class SeasonCounter {
 
     /** Sets the count of each of {@code members} to its charged events that began at or after {@code startMillis}. */
     static void recountEvents(DeviceTable devices, EventStore events, RoaringBitmap members, long startMillis) {
-        var counts = new int[members.isEmpty() ? 0 : members.last() + 1];
+        var counts = new Int2IntOpenHashMap();
         for (RegionEvent event : events.getEvents()) {
-            if (event.wasFinishedBy(startMillis)) {
-                continue;
-            }
-            var times = new CommandTimes(event);
-            RoaringBitmap uncounted = RoaringBitmap.and(
-                    members, events.findEvent(event.getEventId()).orElseThrow().findChargedDevices());
-            for (AssignmentChange change : event.changes()) {
-                RoaringBitmap firstAdded = RoaringBitmap.and(uncounted, change.addedDevices());
-                uncounted.andNot(firstAdded);
-                if (!firstAdded.isEmpty() && times.getBeginMillis(change) >= startMillis) {
-                    firstAdded.forEach((int deviceIndex) -> counts[deviceIndex]++);
-                }
+            if (!event.wasFinishedBy(startMillis)) {
+                RoaringBitmap charged = RoaringBitmap.and(
+                        members,
+                        events.findEvent(event.getEventId()).orElseThrow().findChargedDevices());
+                findBegunSince(event, charged, startMillis).forEach((int deviceIndex) -> counts.addTo(deviceIndex, 1));
             }
         }
         members.forEach((int deviceIndex) -> devices.setValue(
                 DeviceField.SEASON_EVENT_COUNT,
                 deviceIndex,
-                Math.max(counts[deviceIndex], getUndatedCount(devices, deviceIndex, startMillis))));
+                Math.max(counts.get(deviceIndex), getUndatedCount(devices, deviceIndex, startMillis))));
+    }
+
+    /** Returns those of {@code devices} whose first curtailment in {@code event} may begin at or after {@code startMillis}. */
+    private static RoaringBitmap findBegunSince(RegionEvent event, RoaringBitmap devices, long startMillis) {
+        var times = new CommandTimes(event);
+        var begunSince = new RoaringBitmap();
+        var begunBefore = new RoaringBitmap();
+        long firstBeginMillis = 0;
+        for (AssignmentChange change : event.changes()) {
+            if (change.timeMillis() < firstBeginMillis) {
+                // These devices have not begun, so their next addition counts.
+                begunBefore.andNot(change.releasedDevices());
+            }
+            if (!change.addedDevices().isEmpty()) {
+                long beginMillis = times.getBeginMillis(change);
+                firstBeginMillis = firstBeginMillis == 0 ? beginMillis : firstBeginMillis;
+                (beginMillis < startMillis ? begunBefore : begunSince)
+                        .or(RoaringBitmap.andNot(change.addedDevices(), begunBefore));
+            }
+        }
+        return RoaringBitmap.and(begunSince, devices);
     }
 
     /** A transfer record does not date its events, so a device keeps its count if one of them may be in the season. */

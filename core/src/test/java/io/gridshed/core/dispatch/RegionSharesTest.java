@@ -27,23 +27,39 @@ class RegionSharesTest {
     @Test
     void movesShareFromShortRegionButNotFromCutOffRegion() {
         var loads = Map.of(
-                "north", new RegionLoad(1000, 500, true),
-                "south", new RegionLoad(1000, 3500, true),
-                "east", new RegionLoad(700, 0, false));
+                "north", new RegionLoad(1000, 500, 0, true),
+                "south", new RegionLoad(1000, 3500, 0, true),
+                "east", new RegionLoad(700, 0, 0, false));
 
         assertThat(RegionShares.rebalanceShares(loads))
-                .contains(new TreeMap<>(Map.of("north", 250L, "south", 1750L, "east", 700L)));
+                .contains(new TreeMap<>(Map.of("north", 475L, "south", 1525L, "east", 700L)));
     }
 
     @Test
     void keepsSharesWhileEveryRegionHasHeadroomOrNoneHas() {
-        assertThat(RegionShares.rebalanceShares(
-                        Map.of("north", new RegionLoad(1000, 1100, true), "south", new RegionLoad(1000, 9000, true))))
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north", new RegionLoad(1000, 1100, 0, true), "south", new RegionLoad(1000, 9000, 0, true))))
                 .isEmpty();
-        assertThat(RegionShares.rebalanceShares(
-                        Map.of("north", new RegionLoad(1000, 100, true), "south", new RegionLoad(1000, 900, true))))
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north", new RegionLoad(1000, 100, 0, true), "south", new RegionLoad(1000, 900, 0, true))))
                 .isEmpty();
-        assertThat(RegionShares.rebalanceShares(Map.of("north", new RegionLoad(1000, 100, false))))
+        assertThat(RegionShares.rebalanceShares(Map.of("north", new RegionLoad(1000, 100, 0, false))))
+                .isEmpty();
+    }
+
+    @Test
+    void takesShareFromRegionWithoutSpareDevicesOnlyOnce() {
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north",
+                        new RegionLoad(6000, 6000, 0, true),
+                        "south",
+                        new RegionLoad(15_000, 25_000, 0, true))))
+                .contains(new TreeMap<>(Map.of("north", 5700L, "south", 15_300L)));
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north",
+                        new RegionLoad(5700, 5700, 300, true),
+                        "south",
+                        new RegionLoad(15_300, 25_000, 0, true))))
                 .isEmpty();
     }
 }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the planner on constant loads that obey at once, so that a count of devices is a shed. */
 class TargetHoldTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
     private final PlannerFixture region = new PlannerFixture();
 
     @Test
@@ -50,6 +56,140 @@ class TargetHoldTest {
         assertThat(counts.stream().dropWhile(count -> count > maximumCount))
                 .hasSizeGreaterThan(20)
                 .allMatch(count -> count <= maximumCount && count >= 0.9 * lowerCount);
+    }
+
+    @Test
+    void replacesDevicesThatLeaveTogetherOnce() {
+        enrollDevices(600);
+        region.dispatchEvent(region.createSpec("E1", 150, 50));
+        runRounds(3, 600);
+
+        region.applyChange(RegistryChange.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("medical")
+                        .addAllDeviceIds(region.getEvent("E1").assignedDevices().stream()
+                                .limit(100)
+                                .mapToObj(deviceIndex -> "d" + deviceIndex)
+                                .toList())));
+
+        assertThat(runRounds(6, 600)).allMatch(count -> count >= 148 && count <= 154);
+    }
+
+    @Test
+    void keepsCountingDevicesThatConfirmAScheduledBeginAndFallSilent() {
+        enrollDevices(600);
+        region.dispatchEvent(region.createSpec("E1", 150, 50).setStartMillis(region.nowMillis + 150_000));
+        runRounds(1, 600);
+
+        assertThat(runRounds(20, 360).subList(14, 20)).allMatch(count -> count >= 148 && count <= 154);
+    }
+
+    @Test
+    void releasesTheSilentDevicesThatItReplacesBeforeAScheduledBegin() {
+        enrollDevices(600);
+        region.dispatchEvent(region.createSpec("E1", 150, 50).setStartMillis(region.nowMillis + 150_000));
+
+        assertThat(runRounds(20, 480).subList(14, 20)).allMatch(count -> count >= 148 && count <= 154);
+    }
+
+    @Test
+    void selectsNoFurtherDeviceForATargetBetweenTwoCounts() {
+        enrollDevices(200);
+        region.dispatchEvent(region.createSpec("E1", 20, 50).setTargetWatts((long) (20.3 * RATED_WATTS)));
+
+        assertThat(runRounds(30, 200)).containsOnly(21);
+        assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(21);
+    }
+
+    @Test
+    void reportsAShortfallOnceTheCurtailmentsOfSilentDevicesHaveExpired() {
+        enrollDevices(200);
+        region.dispatchEvent(region.createSpec("E1", 50, 50));
+        runRounds(2, 200);
+
+        runRounds(30, 0);
+        assertThat(getLastMeasurement("E1").getCapacityWatts()).isEqualTo(50.0 * RATED_WATTS);
+        assertThat(getLastMeasurement("E1").getShortfallWatts()).isZero();
+
+        runRounds(62, 0);
+        assertThat(getLastMeasurement("E1").getCapacityWatts()).isZero();
+        assertThat(getLastMeasurement("E1").getShortfallWatts()).isEqualTo(50.0 * RATED_WATTS);
+    }
+
+    @Test
+    void replacesDevicesAheadOfTheDurationLimitThatTheyInherited() {
+        enrollDevices(2000);
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(600_000));
+        EventSpec.Builder first = region.createSpec("E1", 900, 50);
+        region.dispatchEvent(first);
+        runRounds(20, 2000);
+        region.dispatchEvent(region.createSpec("E2", 300, 95));
+        region.deliverSpec(first.setRevision(2).setIsCancelled(true));
+
+        runRounds(42, 2000);
+
+        assertThat(region.getEvent("E2").changes())
+                .allMatch(change -> change.releasedDevices().getCardinality() <= 45)
+                .noneMatch(change -> change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT)
+                .anyMatch(change -> !change.releasedDevices().isEmpty());
+    }
+
+    @Test
+    void quotesALaterEventWithTheDevicesThatWillBeEligibleThen() {
+        enrollDevices(200);
+        long tomorrowMillis = region.nowMillis + DAY_MILLIS;
+        putProgram(Program.newBuilder()
+                .setMinRestMillis(DAY_MILLIS / 2)
+                .setMaxEventsPerSeason(1)
+                .setSeasonStartMillis(tomorrowMillis - DAY_MILLIS / 4));
+        EventSpec.Builder tomorrow = region.createSpec("tomorrow", 90, 50)
+                .setStartMillis(tomorrowMillis)
+                .setEndMillis(tomorrowMillis + 600_000);
+        double capacityWatts = region.quoteCapacity(tomorrow).getCapacityWatts();
+        EventSpec.Builder today = region.createSpec("today", 180, 95);
+
+        region.dispatchEvent(today);
+        assertThat(region.quoteCapacity(tomorrow).getCapacityWatts()).isEqualTo(capacityWatts);
+        region.deliverSpec(today.setRevision(2).setIsCancelled(true));
+        assertThat(region.quoteCapacity(tomorrow).getCapacityWatts()).isEqualTo(capacityWatts);
+        assertThat(region.quoteCapacity(region.createSpec("now", 90, 50)).getCapacityWatts())
+                .isLessThan(capacityWatts / 5);
+
+        region.dispatchEvent(tomorrow);
+        assertThat(getLastMeasurement("tomorrow").getShortfallWatts()).isZero();
+    }
+
+    @Test
+    void releasesReachableDevicesForALowerTargetWhileTheShedIsUnknown() {
+        enrollDevices(1000);
+        EventSpec.Builder spec = region.createSpec("E1", 400, 50);
+        region.dispatchEvent(spec);
+        runRounds(2, 1000);
+        runRounds(8, 200);
+        assertThat(getLastMeasurement("E1").hasShedWatts()).isFalse();
+
+        region.dispatchEvent(spec.setRevision(2).setTargetWatts(360L * RATED_WATTS));
+
+        assertThat(runRounds(3, 200)).containsOnly(360);
+    }
+
+    @Test
+    void addsNoDeviceInTheLastSecondsOfAnEvent() {
+        enrollDevices(200);
+        region.dispatchEvent(region.createSpec("E1", 50, 50).setEndMillis(region.nowMillis + 10_500));
+        region.applyChange(RegistryChange.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("medical")
+                        .addDeviceIds(
+                                "d" + region.getEvent("E1").assignedDevices().first())));
+
+        runRounds(1, 200);
+
+        assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(50);
+    }
+
+    private void putProgram(Program.Builder program) {
+        region.applyChange(RegistryChange.newBuilder().setPutProgram(program.setName("summer")));
     }
 
     private void enrollDevices(int deviceCount) {

@@ -190,6 +190,21 @@ class ProgramUsageTest {
         assertThat(listSeasonCounts(south)).containsExactly(0);
     }
 
+    @Test
+    void countsTheEventsOfADeviceThatChangesItsProgramFromTheNewSeasonStart() {
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        north.startEvent("E2", 1);
+        north.applyChange(change ->
+                change.setPutProgram(Program.newBuilder().setName("summer").setSeasonStartMillis(START_MILLIS + 1)));
+
+        north.enrollDevices(List.of(
+                RegionFixture.createDevice(0).setProgram("summer").build(),
+                RegionFixture.createDevice(1).setProgram("summer").build()));
+
+        assertThat(listSeasonCounts(north)).containsExactly(0, 1);
+    }
+
     private void scheduleEvent(String eventId, int priority, int... deviceIndexes) {
         north.deliverEvent(createSpec(eventId, 1).setStartMillis(BEGIN_MILLIS).setPriority(priority));
         north.applyRound(north.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())

@@ -171,6 +171,7 @@ final class ClosedLoop {
                     return new RegionShares.RegionLoad(
                             event.getSpec().getTargetWatts(),
                             getMeasurement(event).getCapacityWatts(),
+                            getMeasurement(event).getPausedWatts(),
                             event.isRunning() && !event.rounds().isEmpty());
                 }))
                 .ifPresent(shares -> deliverSpec(spec.toBuilder(), shares));

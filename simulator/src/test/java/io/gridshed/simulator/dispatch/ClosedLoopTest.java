@@ -360,7 +360,13 @@ class ClosedLoopTest {
 
     @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
-        assertThat((double) holdTargetAfterOptOuts(0.65).getSpec().getTargetWatts())
+        RegionEvent event = holdTargetAfterOptOuts(0.65);
+
+        // The region keeps what it can deliver, less its margin.
+        assertThat((double) event.getSpec().getTargetWatts())
+                .isLessThan(0.75 * TARGET_WATTS)
+                .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
+        assertThat((double) holdTargetAfterOptOuts(0.8).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
     }
 

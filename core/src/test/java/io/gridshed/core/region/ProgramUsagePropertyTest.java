@@ -1,0 +1,225 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static io.gridshed.core.region.RegionFixture.createRegion;
+import static io.gridshed.core.region.RegionFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.UsageWaivers;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.region.proto.UsageWaiverEntry;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.DesiredState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Runs random scheduled, overlapping, amended and cancelled events with moves and season changes, and compares the
+ * program's limits and charges with what devices really do. Every device follows and confirms its state at once.
+ */
+class ProgramUsagePropertyTest {
+    private static final int DEVICE_COUNT = 8;
+    private static final int MAX_EVENT_COUNT = 3;
+    private static final long STEP_MILLIS = 10_000;
+    private static final long LIMIT_MILLIS = 200_000;
+    private static final long REST_MILLIS = 150_000;
+
+    @Property(seed = "1", tries = 300)
+    void devicesStayWithinTheirLimitsAndAreChargedOnlyIfTheyBegan(@ForAll long seed) {
+        var run = new Run(new Random(seed));
+        for (int step = 0; step < 300; step++) {
+            run.changeState();
+            run.advanceTime();
+        }
+        run.checkCharges();
+    }
+
+    /** One device's true curtailments, sampled in the middle of each step. */
+    private static final class Device {
+        final String deviceId;
+        final Map<String, Long> beginMillisByEventId = new HashMap<>();
+        int regionIndex;
+        String eventId = "";
+        long notBeforeMillis;
+        long endMillis;
+        String lastEventId = "";
+        long lastCurtailedMillis;
+        long limitStartMillis;
+
+        Device(String deviceId) {
+            this.deviceId = deviceId;
+        }
+
+        void applyState(DesiredState state) {
+            if (state.action() instanceof Action.Release release) {
+                endMillis = Math.min(endMillis, release.releaseAtMillis());
+            } else {
+                eventId = state.eventId();
+                notBeforeMillis = state.notBeforeMillis();
+                endMillis = state.expiresAtMillis();
+            }
+        }
+
+        void checkLimits(long nowMillis, long seasonStartMillis) {
+            if (nowMillis < notBeforeMillis || nowMillis >= endMillis) {
+                return;
+            }
+            boolean isNewEvent = beginMillisByEventId.putIfAbsent(eventId, nowMillis) == null;
+            if (!eventId.equals(lastEventId) && nowMillis - lastCurtailedMillis > STEP_MILLIS) {
+                assertThat(nowMillis - lastCurtailedMillis)
+                        .as("rest of %s", deviceId)
+                        .isGreaterThanOrEqualTo(REST_MILLIS);
+                limitStartMillis = nowMillis;
+            }
+            assertThat(nowMillis - Math.min(limitStartMillis, beginMillisByEventId.get(eventId)))
+                    .as("duration of %s in %s", deviceId, eventId)
+                    .isLessThanOrEqualTo(LIMIT_MILLIS);
+            if (isNewEvent) {
+                assertThat(beginMillisByEventId.values().stream().filter(millis -> millis >= seasonStartMillis))
+                        .as("events of %s in the season", deviceId)
+                        .hasSizeLessThanOrEqualTo(MAX_EVENT_COUNT);
+            }
+            lastEventId = eventId;
+            lastCurtailedMillis = nowMillis;
+        }
+    }
+
+    private static final class Run {
+        private final Random random;
+        private final List<RegionFixture> regions = List.of(createRegion(1, DEVICE_COUNT), createRegion(2, 0));
+        private final List<Device> devices = IntStream.range(0, DEVICE_COUNT)
+                .mapToObj(number -> new Device("d" + number))
+                .toList();
+        private final Map<String, EventSpec.Builder> specs = new LinkedHashMap<>();
+        private long nowMillis = START_MILLIS;
+        private long epoch = 2;
+        private long seasonStartMillis;
+        private long plannedSeasonStartMillis;
+
+        Run(Random random) {
+            this.random = random;
+            putProgram(START_MILLIS - 1_000_000);
+        }
+
+        void changeState() {
+            List<EventSpec.Builder> open = new ArrayList<>(specs.values());
+            open.removeIf(spec -> spec.getIsCancelled() || spec.getEndMillis() <= nowMillis);
+            int choice = random.nextInt(30);
+            if (open.isEmpty() || choice < 2) {
+                long startMillis = nowMillis + random.nextInt(2) * (drawMillis(20) + 2000);
+                deliverSpec(createSpec("E" + specs.size(), 0)
+                        .setStartMillis(startMillis)
+                        .setEndMillis(startMillis + STEP_MILLIS + drawMillis(40))
+                        .setRestoreWindowMillis(drawMillis(10))
+                        .setPriority(List.of(10, 50, 95).get(random.nextInt(3))));
+                return;
+            }
+            EventSpec.Builder spec = open.get(random.nextInt(open.size()));
+            switch (choice) {
+                case 2 ->
+                    deliverSpec(spec.setIsCancelled(true).setCancelRampMillis(random.nextInt(2) * drawMillis(40)));
+                case 3 ->
+                    deliverSpec(spec.setEndMillis(
+                            Math.max(nowMillis, spec.getStartMillis()) + STEP_MILLIS + drawMillis(40)));
+                case 4 -> deliverSpec(spec.setStartMillis(Math.min(spec.getStartMillis(), nowMillis)));
+                case 5, 6 -> moveDevice(devices.get(random.nextInt(DEVICE_COUNT)));
+                case 7 -> putProgram(Math.max(seasonStartMillis, nowMillis + drawMillis(100) - drawMillis(100)));
+                default ->
+                    regions.forEach(region -> region.applyRound(region.planRound(
+                                    spec.getEventId(), drawDevices(4), drawDevices(1))
+                            .setHasRestoreRules(true)
+                            .setNotBeforeMillis(spec.getStartMillis() > nowMillis ? spec.getStartMillis() : 0)));
+            }
+        }
+
+        void advanceTime() {
+            regions.forEach(this::applyWaivers);
+            for (Device device : devices) {
+                RegionFixture region = regions.get(device.regionIndex);
+                device.applyState(
+                        region.getDesiredState(region.state.getRegistry().findDeviceIndex(device.deviceId)));
+                device.checkLimits(nowMillis + STEP_MILLIS / 2, seasonStartMillis);
+            }
+            nowMillis += STEP_MILLIS;
+            regions.forEach(region -> region.advanceTo(nowMillis));
+            seasonStartMillis = plannedSeasonStartMillis <= nowMillis ? plannedSeasonStartMillis : seasonStartMillis;
+        }
+
+        void checkCharges() {
+            specs.values().forEach(spec -> deliverSpec(spec.setIsCancelled(true).setCancelRampMillis(0)));
+            regions.forEach(this::applyWaivers);
+            for (Device device : devices) {
+                var registry = regions.get(device.regionIndex).state.getRegistry();
+                int deviceIndex = registry.findDeviceIndex(device.deviceId);
+                assertThat(registry.getSeasonEventCount(deviceIndex))
+                        .isLessThanOrEqualTo(device.beginMillisByEventId.size());
+                assertThat(registry.getLastReleaseMillis(deviceIndex) == 0)
+                        .isEqualTo(device.beginMillisByEventId.isEmpty());
+            }
+        }
+
+        private void moveDevice(Device device) {
+            RegionFixture source = regions.get(device.regionIndex);
+            TransferRecord record = source.applyChange(change ->
+                            change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(device.deviceId)))
+                    .getTransferRecords(0);
+            applyWaivers(source);
+            device.regionIndex = 1 - device.regionIndex;
+            regions.get(device.regionIndex)
+                    .applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
+                            .setEpoch(++epoch)
+                            .addRecords(UsageWaivers.removeWaivedCharges(source.state, record))));
+        }
+
+        private void applyWaivers(RegionFixture region) {
+            for (String eventId : specs.keySet()) {
+                EventUsage usage = region.state.getUsage(eventId);
+                if (!usage.waivableDevices().isEmpty() && usage.isBeforeBegin(nowMillis)) {
+                    region.applyEntry(entry -> entry.setUsageWaiver(UsageWaiverEntry.newBuilder()
+                            .setEventId(eventId)
+                            .setDevices(Bitmaps.encodeBitmap(usage.waivableDevices()))
+                            .setObservedLogIndex(region.state.getAppliedIndex())
+                            .setObservedMillis(nowMillis)));
+                }
+            }
+        }
+
+        private void deliverSpec(EventSpec.Builder spec) {
+            specs.put(spec.getEventId(), spec.setRevision(spec.getRevision() + 1));
+            regions.forEach(region -> region.deliverEvent(spec));
+        }
+
+        private void putProgram(long startMillis) {
+            plannedSeasonStartMillis = startMillis;
+            seasonStartMillis = startMillis <= nowMillis ? startMillis : seasonStartMillis;
+            regions.forEach(region -> region.applyChange(change -> change.setPutProgram(Program.newBuilder()
+                    .setName("standard")
+                    .setMaxEventsPerSeason(MAX_EVENT_COUNT)
+                    .setMaxEventDurationMillis(LIMIT_MILLIS)
+                    .setMinRestMillis(REST_MILLIS)
+                    .setSeasonStartMillis(startMillis))));
+        }
+
+        private long drawMillis(int maxStepCount) {
+            return STEP_MILLIS * random.nextInt(maxStepCount);
+        }
+
+        private RoaringBitmap drawDevices(int count) {
+            return RoaringBitmap.bitmapOfUnordered(
+                    random.ints(count, 0, DEVICE_COUNT).toArray());
+        }
+    }
+}
