@@ -23,6 +23,7 @@ final class Eligibility {
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap chargedDevices;
     private final RoaringBitmap exhaustedDevices;
+    private final ContinuedEvents continuedEvents;
 
     /** The rules by which an event takes the devices of another, oldest first. */
     enum Rules {
@@ -48,12 +49,21 @@ final class Eligibility {
         chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
-        data.adoptedCharges.getLimitCohorts(eventId).forEach((limitEndMillis, devices) -> {
-            chargedDevices.or(devices);
-            if (limitEndMillis <= timeMillis) {
-                exhaustedDevices.or(devices);
-            }
-        });
+        continuedEvents =
+                rules == Rules.HANDOVER ? ContinuedEvents.findContinuedEvents(data.events, spec) : ContinuedEvents.NONE;
+        data.adoptedCharges.getLimitCohorts(eventId).forEach(this::addCharges);
+        continuedEvents.limitCohorts().forEach(this::addCharges);
+    }
+
+    private void addCharges(long limitEndMillis, RoaringBitmap devices) {
+        chargedDevices.or(devices);
+        if (limitEndMillis <= timeMillis) {
+            exhaustedDevices.or(devices);
+        }
+    }
+
+    ContinuedEvents getContinuedEvents() {
+        return continuedEvents;
     }
 
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
@@ -195,6 +205,10 @@ final class Eligibility {
                 && data.registry.getLastReleaseMillis(deviceIndex) + program.getMinRestMillis() > timeMillis
                 && (eventId.isEmpty()
                         || !data.shadows.getShadow(deviceIndex).getEventId().equals(eventId));
-        return !isSeasonLimitReached && !isResting;
+        return !isSeasonLimitReached
+                && (!isResting
+                        || continuedEvents
+                                .eventIds()
+                                .contains(data.shadows.getShadow(deviceIndex).getEventId()));
     }
 }

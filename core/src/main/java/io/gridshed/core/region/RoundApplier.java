@@ -76,7 +76,8 @@ final class RoundApplier {
         }
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
-        EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
+        EventUsage usage = new UsageApplier(data, context)
+                .chargeDevices(tracked, eligibility.getContinuedEvents(), added, round.getNotBeforeMillis());
         data.events.commandRelease(event, released, context);
         if (eligibility.hasOtherEvents()) {
             displaceDevices(added);
@@ -147,6 +148,7 @@ final class RoundApplier {
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
         SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.withLimitCohorts(
                         data.adoptedCharges.getLimitCohorts(round.getEventId()))
+                .withLimitCohorts(eligibility.getContinuedEvents().limitCohorts())
                 .limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
         if (!eligibility.hasDurationLimits()
