@@ -15,12 +15,15 @@ import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.PastEvent;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
@@ -36,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -96,6 +100,8 @@ final class CenterRecovery {
         mergeRestrictions(allCells);
         cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
         appliedItems.forEach(this::resendProtections);
+        cells.forEach(
+                cell -> center.getRestrictions().resendMissingRestrictions(cell.region(), cell.state(), nowMillis));
         mergeEvents(cells);
         allCells.stream().filter(cell -> !cell.state().isDispatchEnabled()).forEach(this::closeLostCell);
         cells.forEach(this::mergeClosedEvents);
@@ -122,11 +128,7 @@ final class CenterRecovery {
             return;
         }
         center.getCells().putCell(known.toBuilder().setWasLostWithCenter(true).build());
-        for (EventRecord event : center.getEvents().listEvents()) {
-            if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
-                center.getEvents().recordLocalCancel(event.getEventId(), cell.region(), nowMillis);
-            }
-        }
+        center.getEvents().closeShares(cell.region(), nowMillis);
     }
 
     private void skipLostResultVersions() {
@@ -348,6 +350,11 @@ final class CenterRecovery {
             }
             Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
             Set<String> homeIds = new LinkedHashSet<>(restriction.getHomeIdsList());
+            // A cell lists the devices of the homes too, which the request did not name.
+            DeviceDirectory directory = center.getDirectory();
+            directory
+                    .listDeviceIds(directory.findHomeDevices(List.copyOf(homeIds)))
+                    .forEach(deviceIds::remove);
             restrictions.mergeRestriction(
                     RestrictionRecord.newBuilder()
                             .setRestriction(restriction
@@ -416,12 +423,30 @@ final class CenterRecovery {
                         .computeIfAbsent(event.getEventId(), _ -> new TreeMap<>())
                         .put(cell.region(), event);
             }
+            new TreeMap<>(cell.state().getHeader().getPastEventsMap())
+                    .forEach((eventId, past) -> copiesByEventId
+                            .computeIfAbsent(eventId, _ -> new TreeMap<>())
+                            .merge(
+                                    cell.region(),
+                                    describePastEvent(past),
+                                    BinaryOperator.maxBy(Comparator.comparingInt(
+                                            copy -> copy.getSpec().getRevision()))));
         }
         copiesByEventId.forEach(this::mergeEvent);
         // A cell's restore cancels its events and forgets their later revisions, which must not be issued again.
         copiesByEventId.forEach((eventId, copies) -> Maps.filterValues(copies, RegionEvent::isCancelledLocally)
                 .forEach((region, copy) ->
                         center.getEvents().recordLocalCancel(eventId, region, copy.getHardEndMillis())));
+    }
+
+    private static RegionEvent describePastEvent(PastEvent past) {
+        return RegionEvent.createEvent(new EventRevision(
+                0,
+                past.getCancelMillis(),
+                past.getSpec(),
+                EventPhase.EVENT_PHASE_FINISHED,
+                past.getCancelMillis(),
+                /* isCancelledLocally= */ false));
     }
 
     /** Closes the events that the backup has running, but that were over when the cell was rebuilt. */

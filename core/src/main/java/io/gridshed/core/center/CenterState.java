@@ -1,10 +1,12 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.EventRecord;
@@ -12,9 +14,11 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EarlierResults;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The center's state, as a deterministic function of its log. Not thread-safe, except for reads of the
@@ -137,7 +142,7 @@ public final class CenterState {
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
             case MERGE_LOCAL_ACTION ->
                 new LocalActionMerger(this, entryVersion).mergeAction(entry.getMergeLocalAction());
-            case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback());
+            case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback(), nowMillis);
             case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
         }
         return NO_RESULT;
@@ -238,9 +243,11 @@ public final class CenterState {
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
                 .setPrincipal(entryVersion >= 4 ? request.getPrincipal() : "")
+                .setSubjectDevices(encodeSubjectDevices(request))
                 .build();
         // Any other action has a random key that no client knows, so it is never replayed.
         if (request.getIsRepeatable()
+                || !decision.getSubjectDevices().isEmpty()
                 || request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
             decisions.putRecord(decision);
         }
@@ -255,12 +262,20 @@ public final class CenterState {
         return decision;
     }
 
+    private ByteString encodeSubjectDevices(OperatorRequest request) {
+        RoaringBitmap devices = RoaringBitmap.or(
+                directory.findDevices(request.getSubjectDeviceIdsList()),
+                directory.findDevices(request.getReleaseDevices().getDeviceIdsList()),
+                directory.findDevices(request.getRotateKeys().getDeviceIdsList()));
+        return entryVersion < 4 || devices.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(devices);
+    }
+
     private Decision applyOperation(OperatorRequest request, long nowMillis) {
         String requestId = request.getRequestId();
         return switch (request.getOperationCase()) {
             case REFUSAL ->
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
-            case CREATE_EVENT -> events.createEvent(request.getCreateEvent(), nowMillis);
+            case CREATE_EVENT -> events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis);
             case AMEND_EVENT -> events.amendEvent(request.getAmendEvent(), nowMillis, entryVersion > 1);
             case CANCEL_EVENTS -> events.cancelEvents(request.getCancelEvents(), nowMillis);
             case ADD_RESTRICTION ->
@@ -310,6 +325,9 @@ public final class CenterState {
         FinishRebuild.Builder finish = FinishRebuild.newBuilder()
                 .putAllListedResultVersions(cell.getListedResultVersionsMap())
                 .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis));
+        if (entryVersion >= 4) {
+            finish.putAllPastEvents(EventReconciliation.findPastEvents(events, region, nowMillis));
+        }
         if (cell.hasEarlierResults()) {
             finish.setEarlierResults(describeEarlierResults(cell, nowMillis));
         }
@@ -330,6 +348,14 @@ public final class CenterState {
         for (EventRecord event : events.listEvents()) {
             if (event.containsShares(cell.getRegion())) {
                 results.putListedPeriods(event.getEventId(), TimePeriod.getDefaultInstance());
+                if (entryVersion >= 4) {
+                    results.putPlannedPeriods(
+                            event.getEventId(),
+                            TimePeriod.newBuilder()
+                                    .setStartMillis(event.getStartMillis())
+                                    .setEndMillis(event.getEndMillis())
+                                    .build());
+                }
             }
         }
         return results.putAllListedPeriods(cell.getEarlierResults().getListedPeriodsMap())
@@ -353,10 +379,28 @@ public final class CenterState {
         }
     }
 
-    private void recordRollback(RecordRollback record) {
-        if (cells.isCurrentCell(record.getCell().getRegion(), record.getCell().getCellId())) {
-            cells.recordRollback(record.getCell().getRegion(), record.getRollback());
+    /** A cell on old disks may lack exemptions, so its shares are closed, and the reconciler cancels them there. */
+    private void recordRollback(RecordRollback record, long nowMillis) {
+        String region = record.getCell().getRegion();
+        if (cells.isCurrentCell(region, record.getCell().getCellId())) {
+            cells.recordRollback(region, record.getRollback());
+            if (isRolledBack(region)) {
+                events.closeShares(region, nowMillis);
+            }
         }
+    }
+
+    private boolean isRolledBack(String region) {
+        return entryVersion >= 4 && cells.getCell(region).getRollback() == Rollback.ROLLBACK_CELL;
+    }
+
+    private CreateEvent excludeRolledBackCells(CreateEvent request) {
+        CreateEvent.Builder reduced = request.toBuilder();
+        request.getCapacityWattsMap().keySet().stream()
+                .filter(this::isRolledBack)
+                .sorted()
+                .forEach(region -> reduced.removeCapacityWatts(region).addUnreachableRegions(region));
+        return reduced.build();
     }
 
     static RestrictionRecord.Builder createRestrictionRecord(

@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.PastEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,9 @@ import java.util.TreeMap;
 
 /** Computes the event messages that bring a cell to the center's state. */
 public final class EventReconciliation {
+    /** Bounds the size of one message. The newest events are those that a backup may lack. */
+    private static final int MAX_PAST_EVENT_COUNT = 2000;
+
     private EventReconciliation() {}
 
     /** Returns the event states that regions have yet to confirm, each with the fence of its region. */
@@ -46,6 +50,25 @@ public final class EventReconciliation {
             }
         });
         return corrections;
+    }
+
+    /** Returns the {@code past_events} of a {@code FinishRebuild}, which the center would otherwise never deliver again. */
+    static Map<String, PastEvent> findPastEvents(EventTable events, String region, long nowMillis) {
+        Map<String, PastEvent> pastEvents = new TreeMap<>();
+        for (EventRecord event : events.listEvents().reversed()) {
+            Share share = event.getSharesMap().get(region);
+            if (share != null
+                    && pastEvents.size() < MAX_PAST_EVENT_COUNT
+                    && (event.getIsCancelled() || event.getEndMillis() <= nowMillis || EventTable.isClosed(share))) {
+                pastEvents.put(
+                        event.getEventId(),
+                        PastEvent.newBuilder()
+                                .setSpec(EventTable.createSpec(event, share))
+                                .setCancelMillis(event.getCancelMillis())
+                                .build());
+            }
+        }
+        return pastEvents;
     }
 
     /**

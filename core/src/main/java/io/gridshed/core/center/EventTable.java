@@ -340,6 +340,15 @@ public final class EventTable {
                         .build());
     }
 
+    /** Records the region's share of each event that has not ended as cancelled. */
+    void closeShares(String region, long nowMillis) {
+        for (EventRecord event : listEvents()) {
+            if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
+                recordLocalCancel(event.getEventId(), region, nowMillis);
+            }
+        }
+    }
+
     void recordAppliedRevision(String eventId, String region, int revision) {
         updateShare(
                 eventId,

@@ -5,8 +5,11 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.IdLists;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -200,6 +203,27 @@ public final class RestrictionTable {
                 .filter(record -> !record.getIsRemoved())
                 .ifPresent(record -> sendRestriction(
                         record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, requestId));
+    }
+
+    /**
+     * Sends each restriction in force that {@code cell} lacks for one of its devices. A removal at the region's own API may
+     * have been lost with an earlier cell. One that was not lost takes effect again at its merge.
+     */
+    void resendMissingRestrictions(String region, RegionStateMachine cell, long nowMillis) {
+        DeviceRegistry registry = cell.getRegistry();
+        for (RestrictionRecord record : listRestrictions()) {
+            String restrictionId = record.getRestriction().getRestrictionId();
+            long endMillis = record.getRestriction().getEndMillis();
+            RoaringBitmap restricted = cell.findRestrictedDevices(restrictionId).orElseGet(RoaringBitmap::new);
+            if ((endMillis == 0 || nowMillis < endMillis)
+                    && coverage.findCoveredDevices(restrictionId).stream()
+                            .map(index -> registry.findDeviceIndex(directory.getDeviceId(index)))
+                            .anyMatch(deviceIndex -> deviceIndex != DeviceIdTable.NOT_FOUND
+                                    && registry.isOwned(deviceIndex)
+                                    && !restricted.contains(deviceIndex))) {
+                resendRestriction(restrictionId, region, "");
+            }
+        }
     }
 
     /** Sends every restriction in force to a new cell, and every removal, since the cell may come from a backup. */

@@ -89,4 +89,7 @@ public interface DeviceRegistry {
     long getLastReleaseMillis(int deviceIndex);
 
     DeviceRecord getDeviceRecord(int deviceIndex);
+
+    /** Returns the home, feeder and metering with which the event curtailed the device, or else its present ones. */
+    DeviceRecord getCurtailedRecord(String eventId, int deviceIndex);
 }

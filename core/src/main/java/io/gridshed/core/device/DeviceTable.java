@@ -50,7 +50,12 @@ public final class DeviceTable {
     private final Map<DeviceField, LabelIndex> labelIndexes =
             new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
     private final HomeIndex homeIndex = new HomeIndex();
+    private final CurtailedRecords curtailedRecords = new CurtailedRecords();
     private volatile int publishedCount;
+
+    public CurtailedRecords getCurtailedRecords() {
+        return curtailedRecords;
+    }
 
     /** Includes devices that are added but not yet published. */
     public DeviceIdTable getDeviceIds() {
@@ -206,6 +211,7 @@ public final class DeviceTable {
                 Stream.of(SnapshotPart.newBuilder()
                         .setColumnPage(ColumnPage.newBuilder().setEndsImages(true))
                         .build()),
+                curtailedRecords.captureParts(),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()
                                 .setOwnership(ownership)

@@ -205,6 +205,20 @@ public final class DeviceTableView implements DeviceRegistry {
                 .build();
     }
 
+    @Override
+    public DeviceRecord getCurtailedRecord(String eventId, int deviceIndex) {
+        // The writer saves the earlier record before it changes the columns, so they are read first.
+        DeviceRecord present = DeviceRecord.newBuilder()
+                .setHomeId(getHomeId(deviceIndex))
+                .setFeeder(getFeeder(deviceIndex))
+                .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))
+                .build();
+        return table.get()
+                .getCurtailedRecords()
+                .findRecord(eventId, deviceIndex)
+                .orElse(present);
+    }
+
     private int getValue(DeviceField field, int deviceIndex) {
         return table.get().getValue(field, deviceIndex);
     }

@@ -28,10 +28,12 @@ import org.roaringbitmap.RoaringBitmap;
 final class EnrollmentApplier {
     private final RegionData data;
     private final EntryContext context;
+    private final RecordWriter recordWriter;
 
     EnrollmentApplier(RegionData data, EntryContext context) {
         this.data = data;
         this.context = context;
+        recordWriter = new RecordWriter(data, context);
     }
 
     ControlResult enrollDevices(List<DeviceRecord> records) {
@@ -68,7 +70,7 @@ final class EnrollmentApplier {
         }
         // Curtailments are derived from the columns, so the release must be visible before they change.
         data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
-        updates.forEach(data.devices::setRecord);
+        updates.forEach(recordWriter::setRecord);
         joinedByProgram.forEach(data.programs::recountMembers);
         int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);
@@ -130,7 +132,7 @@ final class EnrollmentApplier {
             } else if (data.registry.isOwned(deviceIndex)) {
                 continue;
             }
-            data.devices.setRecord(deviceIndex, record);
+            recordWriter.setRecord(deviceIndex, record);
             // A cell with no record of the device has one empty period of ownership.
             data.devices.putOwnership(data.devices
                     .findOwnership(deviceIndex)
@@ -207,7 +209,7 @@ final class EnrollmentApplier {
     }
 
     private void storeTransferRecord(int deviceIndex, TransferRecord record) {
-        data.devices.setRecord(deviceIndex, record.getDevice());
+        recordWriter.setRecord(deviceIndex, record.getDevice());
         // A redirect may have brought a newer key, whose unit has its own opt-out counter.
         boolean isCurrentKey =
                 record.getDevice().getKeyGeneration() == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);

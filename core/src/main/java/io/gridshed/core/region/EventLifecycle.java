@@ -49,8 +49,9 @@ final class EventLifecycle {
     }
 
     /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
-    void cancelEvent(EventSpec cancel, boolean isLocal) {
-        TrackedEvent tracked = data.events.findEvent(cancel.getEventId()).orElse(null);
+    void cancelEvent(EventSpec request, boolean isLocal) {
+        TrackedEvent tracked = data.events.findEvent(request.getEventId()).orElse(null);
+        EventSpec cancel = tracked == null ? request : limitRamp(tracked.event(), request);
         if (tracked == null) {
             var tombstone = new EventRevision(
                     context.logIndex(),
@@ -73,7 +74,7 @@ final class EventLifecycle {
         if (!isEffective && cancel.getRevision() <= event.getSpec().getRevision()) {
             return;
         }
-        EventSpec.Builder spec = event.getSpec().toBuilder()
+        EventSpec.Builder spec = adoptEarlierEnd(tracked, cancel)
                 .setIsCancelled(true)
                 .setRevision(Math.max(cancel.getRevision(), event.getSpec().getRevision()));
         if (!isEffective) {
@@ -95,6 +96,40 @@ final class EventLifecycle {
                                 data.events.releaseDevices(
                                         cancelled, unstarted, AssignmentCause.ASSIGNMENT_CAUSE_CANCEL, context),
                                 finishMillis));
+    }
+
+    /** Ends the ramp at a hard end that an amend has brought forward, since a device may get the ramp without the amend. */
+    private EventSpec limitRamp(RegionEvent event, EventSpec cancel) {
+        long hardEndMillis = Math.min(
+                RegionEvent.computeScheduledHardEndMillis(event.getSpec()),
+                cancel.getEndMillis() == 0 ? Long.MAX_VALUE : RegionEvent.computeScheduledHardEndMillis(cancel));
+        if (context.formatVersion() < 4
+                || event.revisions().stream()
+                        .allMatch(revision ->
+                                RegionEvent.computeScheduledHardEndMillis(revision.spec()) <= hardEndMillis)) {
+            return cancel;
+        }
+        return cancel.toBuilder()
+                .setCancelRampMillis(Math.clamp(hardEndMillis - context.timeMillis(), 0, cancel.getCancelRampMillis()))
+                .build();
+    }
+
+    /** The center delivers only its newest revision, so its cancel also carries the amends that it has overtaken. */
+    private EventSpec.Builder adoptEarlierEnd(TrackedEvent tracked, EventSpec cancel) {
+        EventSpec spec = tracked.event().getSpec();
+        if (context.formatVersion() < 4
+                || cancel.getEndMillis() == 0
+                || cancel.getRevision() <= spec.getRevision()
+                || !isAmendable(tracked)) {
+            return spec.toBuilder();
+        }
+        long endMillis = Math.min(spec.getEndMillis(), cancel.getEndMillis());
+        long hardEndMillis = Math.min(
+                RegionEvent.computeScheduledHardEndMillis(spec), RegionEvent.computeScheduledHardEndMillis(cancel));
+        return spec.toBuilder()
+                .setStartMillis(endMillis <= spec.getStartMillis() ? cancel.getStartMillis() : spec.getStartMillis())
+                .setEndMillis(endMillis)
+                .setRestoreWindowMillis(hardEndMillis - endMillis);
     }
 
     /** Returns the devices that a ramp leaves out. They have no load to return, and their release can waive their charge. */

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Applies an action from the region's own operator API, and appends it to the audit log in the same entry. */
 final class LocalActionApplier {
@@ -47,6 +48,26 @@ final class LocalActionApplier {
         return context.createResult()
                 .addAllCancelledEventIds(record.getAction().getCancel().getEventIdsList())
                 .build();
+    }
+
+    /**
+     * Puts back the local restrictions that a wrong time has ended. The rebuild that follows brings only those that the
+     * center has merged.
+     */
+    void reinstateRestrictions(long timeMillis) {
+        for (LocalAuditRecord record : data.auditLog.getRecords(0, Integer.MAX_VALUE)) {
+            Restriction restriction = record.getAction().getAddRestriction();
+            if (restriction.getEndMillis() > timeMillis
+                    && data.restrictions
+                            .findRestriction(restriction.getRestrictionId())
+                            .isEmpty()) {
+                RoaringBitmap devices = RoaringBitmap.or(
+                        data.findOwnedDevices(restriction.getDeviceIdsList(), _ -> {}),
+                        data.findOwnedDevices(record.getDeviceIdsList(), _ -> {}),
+                        data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList()));
+                data.restrictions.addRestriction(restriction, devices);
+            }
+        }
     }
 
     private LocalAuditRecord applyNewAction(LocalAction action) {

@@ -107,6 +107,7 @@ final class RegionData {
             case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case ADOPTED_CHARGES -> adoptedCharges.restoreCharges(part.getAdoptedCharges());
+            case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
         }

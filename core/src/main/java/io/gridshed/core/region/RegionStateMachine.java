@@ -98,14 +98,34 @@ public final class RegionStateMachine implements RegionState {
 
     /** @param backupMillis a time up to which the backup has every entry */
     public void detachFromCell(long logIndex, long backupMillis) {
+        detachWithGap(logIndex, Math.max(backupMillis, getLoggedTimeMillis()), List.of());
+    }
+
+    /**
+     * Detaches the backup of a cell that no device has reached since its start at {@code startMillis}. That may be a copy
+     * of disks, whose later entries say nothing about the lost cell, unless the center has sent it an event.
+     */
+    public void detachFromUnreachedCell(long logIndex, long backupMillis, long startMillis) {
+        if (getEvents().stream().anyMatch(event -> event.revisions().getFirst().timeMillis() >= startMillis)) {
+            detachFromCell(logIndex, backupMillis);
+            return;
+        }
+        long copyMillis = BackdatedCancel.findLastEntryMillis(getEvents(), startMillis);
+        var cancel = new BackdatedCancel(data, copyMillis);
+        detachWithGap(logIndex, copyMillis, cancel.getEventIds());
+        cancel.stageRevisions(logIndex);
+        data.events.publishEvents();
+    }
+
+    private void detachWithGap(long logIndex, long gapStartMillis, List<String> eventIds) {
         data.header = data.header.toBuilder()
-                .addLogGaps(LogGap.newBuilder()
-                        .setPrecedingLogIndex(logIndex - 1)
-                        .setStartMillis(Math.max(backupMillis, getLoggedTimeMillis())))
+                .addLogGaps(
+                        LogGap.newBuilder().setPrecedingLogIndex(logIndex - 1).setStartMillis(gapStartMillis))
                 .build();
-        LocalAction cancel = createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup");
+        LocalAction cancel =
+                createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup", eventIds);
         clearCellIdentity();
-        if (!data.events.getUnfinishedEvents().isEmpty()) {
+        if (!data.events.getUnfinishedEvents().isEmpty() || !eventIds.isEmpty()) {
             ControlResult result = applyEntry(
                     logIndex,
                     createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
@@ -114,10 +134,18 @@ public final class RegionStateMachine implements RegionState {
     }
 
     private ControlResult resetTime(EntryContext context, ControlEntry entry) {
-        // The cancel takes effect at the wrong time, so that times in an event's history never decrease.
-        ControlResult result = new LocalActionApplier(data, context, entry.getFormatVersion())
-                .applyAction(createCancelOfAllEvents(
-                        context.logIndex(), entry.getResetTime().getPrincipal(), "Region time was reset"));
+        boolean isBackdated = context.formatVersion() >= 4;
+        var cancel = new BackdatedCancel(data, entry.getTimeMillis());
+        var localActions = new LocalActionApplier(data, context, entry.getFormatVersion());
+        ControlResult result = localActions.applyAction(createCancelOfAllEvents(
+                context.logIndex(),
+                entry.getResetTime().getPrincipal(),
+                "Region time was reset",
+                isBackdated ? cancel.getEventIds() : List.of()));
+        if (isBackdated) {
+            cancel.stageRevisions(context.logIndex());
+            localActions.reinstateRestrictions(entry.getTimeMillis());
+        }
         new UsageApplier(data, context).clampReleaseTimes(entry.getTimeMillis());
         clearCellIdentity();
         data.header = data.header.toBuilder()
@@ -126,12 +154,12 @@ public final class RegionStateMachine implements RegionState {
         return result;
     }
 
-    private LocalAction createCancelOfAllEvents(long logIndex, String principal, String reason) {
+    private LocalAction createCancelOfAllEvents(long logIndex, String principal, String reason, List<String> eventIds) {
         return LocalAction.newBuilder()
                 .setRequestId("restore-" + getEpoch() + "-" + logIndex)
                 .setPrincipal(principal)
                 .setReason(reason)
-                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true))
+                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true).addAllEventIds(eventIds))
                 .build();
     }
 
@@ -338,7 +366,7 @@ public final class RegionStateMachine implements RegionState {
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
-        Version4Migration.migrateState(data, entry.getFormatVersion());
+        Version4Migration.migrateState(data, entry.getFormatVersion(), getLoggedTimeMillis());
         var context = new EntryContext(
                 getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()), entry.getFormatVersion());
 

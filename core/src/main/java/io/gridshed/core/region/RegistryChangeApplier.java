@@ -161,6 +161,7 @@ final class RegistryChangeApplier {
         data.header = data.header.toBuilder()
                 .clearIsRebuilding()
                 .clearIsRestored()
+                .putAllPastEvents(request.getPastEventsMap())
                 .putAllClosedEvents(request.getClosedEventsMap())
                 .putAllListedResultVersions(request.getListedResultVersionsMap())
                 .build();

@@ -13,6 +13,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
@@ -21,6 +22,7 @@ import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -181,11 +183,12 @@ public final class EventParticipants {
                 facts.findFirstInterval(stratum));
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments, statuses);
         String metering = previous == null ? null : previous.metering();
+        DeviceRecord record = registry.getCurtailedRecord(event.getEventId(), deviceIndex);
         return new Participant(
                 member.deviceId(),
                 deviceIndex,
-                previous == null ? registry.getHomeId(deviceIndex) : previous.homeId(),
-                previous == null ? registry.getFeeder(deviceIndex) : previous.feeder(),
+                previous == null ? record.getHomeId() : previous.homeId(),
+                previous == null ? record.getFeeder() : previous.feeder(),
                 type.getExternalName(),
                 stratum,
                 member.isTreated(),
@@ -193,7 +196,9 @@ public final class EventParticipants {
                 mergeRanges(
                         mergeRanges(shares.excludedIntervals(), listUnownedIntervals(deviceIndex)),
                         member.isTreated() ? creditedIntervals : List.of()),
-                metering == null ? registry.getMeteringKind(deviceIndex).getExternalName() : metering,
+                metering == null
+                        ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
+                        : metering,
                 shares.handoverSeconds());
     }
 

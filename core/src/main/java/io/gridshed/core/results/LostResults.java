@@ -98,17 +98,25 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
         if (!earlier.containsListedPeriods(event.getEventId())) {
             return null;
         }
+        TimePeriod planned = earlier.getPlannedPeriodsOrDefault(
+                event.getEventId(),
+                TimePeriod.newBuilder()
+                        .setStartMillis(event.getSpec().getStartMillis())
+                        .setEndMillis(event.getSpec().getEndMillis())
+                        .build());
         RangeSet<Instant> lost = TreeRangeSet.create();
         for (LogGap gap : gaps) {
             List<EventRevision> kept = event.revisions().stream()
-                    .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex())
+                    .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex()
+                            && revision.timeMillis() <= gap.getStartMillis())
                     .toList();
             if (kept.isEmpty() || kept.getLast().phase() == EventPhase.EVENT_PHASE_RUNNING) {
                 // A restore cancels a running event at the last logged time, which may precede the gap.
                 long startMillis = Math.max(
-                        event.getSpec().getStartMillis(),
+                        Math.min(planned.getStartMillis(), event.getSpec().getStartMillis()),
                         kept.isEmpty() ? gap.getStartMillis() : event.getCancelMillis());
-                long endMillis = Math.min(event.getSpec().getEndMillis(), gap.getEndMillis());
+                long endMillis = Math.min(
+                        Math.max(planned.getEndMillis(), event.getSpec().getEndMillis()), gap.getEndMillis());
                 if (startMillis < endMillis) {
                     lost.add(Range.closedOpen(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis)));
                 }

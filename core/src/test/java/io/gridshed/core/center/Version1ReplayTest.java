@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -76,6 +78,37 @@ class Version1ReplayTest {
         assertThat(center.state.getRestrictions().listRestrictions())
                 .singleElement()
                 .satisfies(record -> assertThat(record.getRetainedDevices()).isEmpty());
+    }
+
+    @Test
+    void learnsAtTheUpgradeWhichDevicesHaveLeftAnExemptHome() {
+        center.importDevices("north", "h1", "d1");
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("medical").addHomeIds("h1")));
+        center.deliverAllItems();
+        DeviceBatch.Builder batch = DeviceBatch.newBuilder().setRegion("north");
+        batch.addDevicesBuilder().setDeviceId("d1").setRatedWatts(1000).setHomeId("h2");
+        center.state.applyEntry(CenterEntry.newBuilder()
+                .setFormatVersion(1)
+                .setImportDevices(batch)
+                .build());
+        center.deliverAllItems();
+        RegionStateMachine cell = center.getCell("north");
+        cell.restoreSnapshot(cell.captureSnapshot()
+                .map(part -> part.hasHeader()
+                        ? part.toBuilder()
+                                .setHeader(part.getHeader().toBuilder().clearIsMigratedToVersion4())
+                                .build()
+                        : part)
+                .iterator());
+
+        center.importDevices("north", "h3", "d2");
+        center.deliverAllItems();
+        center.rebuildCell("north");
+
+        assertThat(center.isExempt("north", "d1")).isTrue();
+        assertThat(center.isExempt("north", "d2")).isFalse();
     }
 
     private void mergeExemption(long sequence, String deviceId) {

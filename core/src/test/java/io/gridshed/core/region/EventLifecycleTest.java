@@ -43,6 +43,29 @@ class EventLifecycleTest {
     }
 
     @Test
+    void endsARampAtTheHardEndOfAnAmendThatTheCancelHasOvertaken() {
+        var cell = RegionFixture.createRegion(1, 20);
+        cell.startEvent("E1", cell.streamDeviceIndexes().toArray());
+        long endMillis = cell.nowMillis + 30_000;
+
+        cell.deliverEvent(createSpec("E1", 3)
+                .setEndMillis(endMillis)
+                .setRestoreWindowMillis(10_000)
+                .setIsCancelled(true)
+                .setCancelRampMillis(600_000));
+
+        assertThat(cell.getEvent("E1").getSpec().getEndMillis()).isEqualTo(endMillis);
+        assertThat(cell.getEvent("E1").getHardEndMillis()).isEqualTo(endMillis + 10_000);
+        assertThat(cell.streamDeviceIndexes()
+                        .mapToLong(index -> cell.state
+                                .getShadows()
+                                .createCursor()
+                                .readState(index)
+                                .getReleaseAtMillis()))
+                .allMatch(releaseMillis -> releaseMillis <= endMillis + 10_000);
+    }
+
+    @Test
     void staggersLeasesBetweenTenAndFifteenMinutes() {
         assertSpreadEvenly(getExpiries(), START_MILLIS + 10 * MINUTE_MILLIS, 5 * MINUTE_MILLIS);
     }

@@ -12,6 +12,7 @@ import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
@@ -122,6 +123,24 @@ class ResultParticipantsTest {
                 .isEqualTo(toMillis(weekMinutes));
     }
 
+    @Test
+    void creditsTheHomeInWhichTheDeviceWasCurtailed() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(11));
+        for (String homeId : List.of("second", "third")) {
+            region.enrollDevices(List.of(RegionFixture.createDevice(0)
+                    .setHomeId(homeId)
+                    .setFeeder("f9")
+                    .build()));
+        }
+        startEvent(createTimedSpec("B", 11, 20));
+        region.state.restoreSnapshot(region.state.captureSnapshot().iterator());
+
+        assertThat(getParticipant("A").homeId()).isEqualTo("h0");
+        assertThat(getParticipant("A").feeder()).isEqualTo("f0");
+        assertThat(getParticipant("B").homeId()).isEqualTo("third");
+    }
+
     private void displaceFromMinute3To5() {
         startEvent(createTimedSpec("A", 0, 10));
         region.advanceTo(toMillis(3));
@@ -146,7 +165,7 @@ class ResultParticipantsTest {
                 .forEach(minute -> statusByMinute.put(minute, new Status(appliedIndex, curtailedSeconds)));
     }
 
-    private List<Integer> listCreditedMinutes(String eventId) {
+    private Participant getParticipant(String eventId) {
         region.advanceTo(toMillis(100));
         RegionEvent event = region.getEvent(eventId);
         EventWindow window = EventWindow.computeWindow(event, 60);
@@ -165,7 +184,7 @@ class ResultParticipantsTest {
         List<RegionEvent> otherEvents = region.state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
-        List<IntervalRange> excluded = new EventParticipants(
+        return new EventParticipants(
                         event,
                         otherEvents,
                         region.state.getRegistry(),
@@ -173,9 +192,14 @@ class ResultParticipantsTest {
                         List.of(),
                         createLoader(startMinute))
                 .listParticipants(0, List.of())
-                .getFirst()
-                .excludedIntervals();
-        return IntStream.range(0, parameters.countWindowIntervals())
+                .getFirst();
+    }
+
+    private List<Integer> listCreditedMinutes(String eventId) {
+        List<IntervalRange> excluded = getParticipant(eventId).excludedIntervals();
+        EventWindow window = EventWindow.computeWindow(region.getEvent(eventId), 60);
+        int startMinute = (int) ((window.startMillis() - START_MILLIS) / 60_000);
+        return IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / 60_000))
                 .filter(offset ->
                         excluded.stream().allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
                 .mapToObj(offset -> startMinute + offset)

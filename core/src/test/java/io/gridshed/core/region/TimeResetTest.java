@@ -4,6 +4,7 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ResetTimeEntry;
 import java.time.Duration;
@@ -31,6 +32,52 @@ class TimeResetTest {
 
         assertThat(findEligibleDevices(START_MILLIS + REST_MILLIS)).containsExactly(1);
         assertThat(findEligibleDevices(RESET_MILLIS + REST_MILLIS)).containsExactly(0, 1);
+    }
+
+    @Test
+    void cancelsTheEventsThatAWrongTimeFinishedAsOfTheReset() {
+        region.startEvent("running", 0, 1);
+        region.deliverEvent(createSpec("scheduled", 1).setStartMillis(RESET_MILLIS + 60_000));
+        region.advanceBy(Duration.ofHours(2));
+
+        resetTime();
+
+        assertThat(new CommandTimes(region.getEvent("running")).getRestoreMillis(0))
+                .isEqualTo(RESET_MILLIS);
+        assertThat(region.state.getEvents()).allMatch(RegionEvent::isCancelledLocally);
+        assertThat(region.state
+                        .getAuditRecords(0, 1)
+                        .getFirst()
+                        .getAction()
+                        .getCancel()
+                        .getEventIdsList())
+                .containsExactly("running", "scheduled");
+    }
+
+    @Test
+    void reinstatesALocalExemptionThatAWrongTimeEnded() {
+        addLocalExemption("ended", "d0", RESET_MILLIS);
+        addLocalExemption("in-force", "d1", RESET_MILLIS + 1);
+        region.advanceBy(Duration.ofHours(2));
+        assertThat(region.state.getExemptDevices()).isEmpty();
+
+        resetTime();
+
+        assertThat(region.state.getExemptDevices()).containsExactly(1);
+    }
+
+    private void addLocalExemption(String restrictionId, String deviceId, long endMillis) {
+        region.applyEntry(entry -> entry.setLocalAction(LocalAction.newBuilder()
+                .setRequestId(restrictionId)
+                .setPrincipal("operator")
+                .setAddRestriction(
+                        RegionFixture.createExemption(restrictionId, deviceId).setEndMillis(endMillis))));
+    }
+
+    private void resetTime() {
+        region.nowMillis = RESET_MILLIS;
+        region.applyEntry(
+                entry -> entry.setResetTime(ResetTimeEntry.newBuilder().setPrincipal("administrator")));
     }
 
     private RoaringBitmap findEligibleDevices(long timeMillis) {

@@ -4,6 +4,7 @@ import io.gridshed.protocol.crypto.HmacSha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +34,14 @@ public final class DeviceKeyDeriver {
     /** Returns the first generation of the newest secret. */
     public int getMinNewGeneration() {
         return (hmacs.length - 1) * GENERATIONS_PER_SECRET;
+    }
+
+    /**
+     * Returns a generation of the newest secret that grows by 1 per hour, and so exceeds those of rotations that were lost in
+     * a restore.
+     */
+    public int getMinGenerationAfterRestore(long nowMillis) {
+        return getMinNewGeneration() + (int) (TimeUnit.MILLISECONDS.toHours(nowMillis) % GENERATIONS_PER_SECRET);
     }
 
     /** Returns false if the generation belongs to a later secret than these. {@link #deriveKey} then returns a wrong key. */

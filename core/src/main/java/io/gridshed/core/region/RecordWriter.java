@@ -1,0 +1,62 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.CurtailedRecords;
+import io.gridshed.core.region.proto.CurtailedRecord;
+import io.gridshed.core.region.proto.DeviceRecord;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces device records in one entry, without changing whom a recent event's result pays. */
+final class RecordWriter {
+    /** An event's first result version, which later ones copy, is published long before this. */
+    private static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+    private final RegionData data;
+    private final EntryContext context;
+    private @Nullable List<RegionEvent> recentEvents;
+
+    RecordWriter(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    void setRecord(int deviceIndex, DeviceRecord record) {
+        if (context.formatVersion() >= 4 && deviceIndex < data.registry.getDeviceCount()) {
+            DeviceRecord earlier = CurtailedRecords.selectResultFields(data.registry.getDeviceRecord(deviceIndex));
+            if (!earlier.equals(CurtailedRecords.selectResultFields(record))) {
+                saveRecord(deviceIndex, earlier);
+            }
+        }
+        data.devices.setRecord(deviceIndex, record);
+    }
+
+    private void saveRecord(int deviceIndex, DeviceRecord earlier) {
+        CurtailedRecords records = data.devices.getCurtailedRecords();
+        if (recentEvents == null) {
+            recentEvents =
+                    data.events.getEvents().stream().filter(this::isRecent).toList();
+            records.removeEvents(eventId -> data.events
+                    .findEvent(eventId)
+                    .map(tracked -> isExpired(tracked.event()))
+                    .orElse(true));
+        }
+        for (RegionEvent event : recentEvents) {
+            if (event.selectedDevices().contains(deviceIndex)) {
+                records.addRecord(CurtailedRecord.newBuilder()
+                        .setEventId(event.getEventId())
+                        .setDeviceIndex(deviceIndex)
+                        .setDevice(earlier)
+                        .build());
+            }
+        }
+    }
+
+    private boolean isRecent(RegionEvent event) {
+        return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis() && !isExpired(event);
+    }
+
+    private boolean isExpired(RegionEvent event) {
+        return event.getHardEndMillis() + RETENTION_MILLIS < context.timeMillis();
+    }
+}

@@ -1,0 +1,255 @@
+package io.gridshed.core.center;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.RecordRollback;
+import io.gridshed.core.center.proto.Rollback;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.EarlierResults;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.results.LostPeriod;
+import io.gridshed.core.results.LostResults;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What survives when a cell is lost or rolled back, alone or before a restore of the center. */
+class SiteLossTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final long START_MILLIS = CenterFixture.START_MILLIS;
+
+    private final CenterFixture center = new CenterFixture();
+
+    @Test
+    void namesTheLostPeriodOfAnEventWhoseStartWasBroughtForwardAfterTheBackup() {
+        createEvent("E1", START_MILLIS + 24 * HOUR_MILLIS);
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        amendEvent(AmendEvent.newBuilder()
+                .setStartMillis(START_MILLIS + HOUR_MILLIS)
+                .setEndMillis(START_MILLIS + 2 * HOUR_MILLIS));
+        center.nowMillis += 3 * HOUR_MILLIS;
+
+        rebuildCell(center.restoreCell("north", backup));
+
+        assertThat(findLostPeriod("E1").start()).isEqualTo(Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS));
+        assertThat(findLostPeriod("E1").end()).isAfterOrEqualTo(Instant.ofEpochMilli(START_MILLIS + 2 * HOUR_MILLIS));
+    }
+
+    @Test
+    void endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation() {
+        createEvent("E1", START_MILLIS);
+        center.nowMillis += 60_000;
+        amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+        long copyMillis = center.nowMillis;
+        center.nowMillis += 24 * HOUR_MILLIS;
+        RegionStateMachine copy = center.getCell("north");
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+
+        copy.detachFromUnreachedCell(copy.getAppliedIndex() + 1, center.nowMillis, center.nowMillis);
+        center.applyAtCell(
+                "north", RegionStateMachine.createEntry(center.nowMillis).setInitializeCellId("restored"));
+        rebuildCell(CellIdentity.newBuilder()
+                .setRegion("north")
+                .setCellId("restored")
+                .build());
+
+        assertThat(new CommandTimes(copy.findEvent("E1").orElseThrow()).getHardEndMillis())
+                .isEqualTo(copyMillis);
+        assertThat(findLostPeriod("E1"))
+                .isEqualTo(new LostPeriod(
+                        Instant.ofEpochMilli(copyMillis), Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS)));
+    }
+
+    @Test
+    void resendsAnExemptionWhoseRegionalRemovalBothSitesHaveLost() {
+        center.importDevices("north", "h1", "d1");
+        center.importDevices("south", "h2", "d2");
+        addHomeExemption("h1", "h2");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("medical"));
+        center.mergeLocalActions("north");
+        center.rebuildCell("north");
+        assertThat(center.isExempt("north", "d1")).isFalse();
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.state.getRestrictions().findCoveredRegions("medical")).contains("north");
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
+
+    @Test
+    void keepsARegionalRemovalThatItsCellStillHas() {
+        center.importDevices("north", "h1", "d1");
+        center.importDevices("south", "h2", "d2");
+        addHomeExemption("h1", "h2");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("medical"));
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.state.getRestrictions().findCoveredRegions("medical")).containsExactly("south");
+        assertThat(center.isExempt("north", "d1")).isFalse();
+    }
+
+    @Test
+    void recoversAHomeExemptionWithoutNamingItsDevices() {
+        center.importDevices("north", "h1", "d1");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        addHomeExemption("h1");
+
+        center.restoreCenter(centerBackup);
+
+        Restriction recovered = center.state
+                .getRestrictions()
+                .findRestriction("medical")
+                .orElseThrow()
+                .getRestriction();
+        assertThat(recovered.getHomeIdsList()).containsExactly("h1");
+        assertThat(recovered.getDeviceIdsList()).isEmpty();
+        center.importDevices("north", "h2", "d1");
+        center.rebuildCell("north");
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
+
+    @Test
+    void recoversTheEventsThatWereOverAtARebuild() {
+        createEvent("E1", START_MILLIS);
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        amendEvent(AmendEvent.newBuilder().setEndMillis(START_MILLIS + 60_000));
+        createEvent("later", START_MILLIS);
+        center.nowMillis += 2 * HOUR_MILLIS;
+        center.rebuildCell("north");
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.state.getEvents().findEvent("E1").orElseThrow().getEndMillis())
+                .isEqualTo(START_MILLIS + 60_000);
+        assertThat(center.state.getEvents().findEvent("later").orElseThrow().getMinResultVersion())
+                .isGreaterThan(1);
+    }
+
+    @Test
+    void stopsCurtailingInACellThatRunsOnOldDisks() {
+        createEvent("E1", START_MILLIS);
+
+        center.applyEntry(CenterEntry.newBuilder()
+                .setRecordRollback(RecordRollback.newBuilder()
+                        .setCell(CellIdentity.newBuilder().setRegion("north").setCellId("north-cell"))
+                        .setRollback(Rollback.ROLLBACK_CELL)));
+
+        assertThat(EventReconciliation.findCorrections(center.state, "north", Map.of("E1", 1)))
+                .singleElement()
+                .matches(EventSpec::getIsCancelled);
+        assertThat(createEvent("E2", START_MILLIS).getRefusedRegionsList()).containsExactly("north");
+        center.rebuildCell("north");
+        assertThat(createEvent("E3", START_MILLIS).hasRefusal()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("No other site has the center's refusals, so a restore forgets those after the backup")
+    void refusesTheReplayOfARefusedRequestAfterARestore() {
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        OperatorRequest.Builder request = OperatorRequest.newBuilder()
+                .setRequestId("replayed")
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("medical").addDeviceIds("d1"));
+        center.submitRequest(request);
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.submitRequest(request).hasRefusal()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A rebuilt cell learns only a device's last move, and sends earlier readings to the wrong region")
+    void ownsTheEarlierStayOfADeviceAfterARebuild() {
+        center.importDevices("north", "", "d1");
+        moveDevice("d1", "south");
+        moveDevice("d1", "north");
+
+        center.rebuildCell("north");
+
+        assertThat(center.getCell("north").getRegistry().isOwnedAt(center.getCellIndex("north", "d1"), START_MILLIS))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("A rebuilt cell has no numbered release for a device that had left it")
+    void releasesADeviceThatLeftBeforeARebuild() {
+        center.importDevices("north", "", "d1");
+        moveDevice("d1", "south");
+
+        center.rebuildCell("north");
+
+        assertThat(center.getCell("north").getShadows().getEpoch(center.getCellIndex("north", "d1")))
+                .isPositive();
+    }
+
+    private void moveDevice(String deviceId, String destination) {
+        center.nowMillis += HOUR_MILLIS;
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds(deviceId).setDestinationRegion(destination)));
+        center.deliverAllItems();
+    }
+
+    private Decision createEvent(String eventId, long startMillis) {
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
+                .setCreateEvent(CreateEvent.newBuilder()
+                        .setEvent(EventRecord.newBuilder()
+                                .setEventId(eventId)
+                                .setTargetWatts(200)
+                                .setStartMillis(startMillis)
+                                .setEndMillis(startMillis + HOUR_MILLIS))
+                        .putCapacityWatts("north", 300)));
+        center.deliverEvents("north");
+        return decision;
+    }
+
+    private void amendEvent(AmendEvent.Builder amend) {
+        center.submitRequest(OperatorRequest.newBuilder().setAmendEvent(amend.setEventId("E1")));
+        center.deliverEvents("north");
+    }
+
+    private void addHomeExemption(String... homeIds) {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("medical").addAllHomeIds(List.of(homeIds))));
+        center.deliverAllItems();
+    }
+
+    private void rebuildCell(CellIdentity cell) {
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setRebuildCell(cell.toBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+        center.sendEpoch("north");
+        center.deliverAllItems();
+    }
+
+    private LostPeriod findLostPeriod(String eventId) {
+        RegionStateMachine cell = center.getCell("north");
+        RegionEvent event = cell.findEvent(eventId).orElseThrow();
+        return requireNonNull(LostResults.findLostResults(cell, _ -> false).findLostPeriod(event));
+    }
+}
