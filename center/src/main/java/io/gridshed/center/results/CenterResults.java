@@ -59,8 +59,8 @@ public final class CenterResults implements AutoCloseable {
     }
 
     public List<Route> getRoutes() {
-        List<Route> routes =
-                new ArrayList<>(RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash));
+        List<Route> routes = new ArrayList<>(
+                RegionalResultRoutes.createRoutes(regionClients, versions::findListedHash, this::auditRegionalRequest));
         routes.add(Route.defineRoute(
                         "GET",
                         ResultsClient.NEWEST_VERSIONS_PATH,
@@ -138,6 +138,13 @@ public final class CenterResults implements AutoCloseable {
         ResultRequest body = request.readJson(ResultRequest.class);
         audit.recordRequest(Caller.fromRequest(request), "request_results", List.of(eventId, body));
         return collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal()));
+    }
+
+    private void auditRegionalRequest(Request request, ResultRequest body) {
+        audit.recordRequest(
+                Caller.fromRequest(request),
+                "request_results",
+                List.of(request.getPathParameter("event_id"), body, request.getPathParameter("region")));
     }
 
     private ResultResponses.View computeView(Request request) {

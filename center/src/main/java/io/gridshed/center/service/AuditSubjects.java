@@ -6,29 +6,35 @@ import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What an audit record concerns. It is derived from the record's decision and from the restrictions, which outlive
  * their removal, so it is neither stored nor hashed.
  */
-record AuditSubjects(List<EventRecord> events, List<Restriction> restrictions) {
+record AuditSubjects(
+        List<EventRecord> events, List<Restriction> restrictions, RoaringBitmap devices, DeviceDirectory directory) {
     private static final int MAX_LISTED_ID_COUNT = 100;
 
     /** Leaves out the restrictions unless {@code role} may read them. */
     static AuditSubjects findSubjects(CenterState state, AuditRecord record, Role role) {
         List<String> eventIds = new ArrayList<>();
         List<String> restrictionIds = new ArrayList<>();
+        var devices = new RoaringBitmap();
         if (record.getSite().equals(ClusterConfig.CENTER)) {
             state.findDecision(record.getRequestId()).ifPresent(decision -> {
                 decision.getEventsList().forEach(event -> eventIds.add(event.getEventId()));
                 restrictionIds.add(decision.getRestrictionId());
+                devices.or(Bitmaps.decodeBitmap(decision.getSubjectDevices()));
             });
         } else {
             // The detail of a region's action is the list of its events or exemptions.
@@ -43,7 +49,9 @@ record AuditSubjects(List<EventRecord> events, List<Restriction> restrictions) {
                         .filter(_ -> role.hasPermission(Permission.READ_EXEMPTIONS))
                         .flatMap(id -> state.getRestrictions().findRestriction(id).stream())
                         .map(restriction -> findAffectedPart(restriction, record))
-                        .toList());
+                        .toList(),
+                devices,
+                state.getDirectory());
     }
 
     /** A removal at a region moves its homes and devices from the restriction to the narrowing, which all regions share. */
@@ -78,8 +86,9 @@ record AuditSubjects(List<EventRecord> events, List<Restriction> restrictions) {
                         .flatMap(restriction -> restriction.getHomeIdsList().stream())
                         .limit(maxIdCount)
                         .toList(),
-                restrictions.stream()
-                        .flatMap(restriction -> restriction.getDeviceIdsList().stream())
+                Stream.concat(
+                                restrictions.stream().flatMap(restriction -> restriction.getDeviceIdsList().stream()),
+                                devices.stream().mapToObj(directory::getDeviceId))
                         .limit(maxIdCount)
                         .toList());
     }

@@ -1,5 +1,7 @@
 package io.gridshed.center.service;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
@@ -22,6 +24,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Moves and removes devices, and manages their keys. */
@@ -58,8 +61,15 @@ public final class DeviceService {
                 operation -> operation
                         .getRotateKeysBuilder()
                         .addAllDeviceIds(request.deviceIds())
-                        .setMinKeyGeneration(new DeviceKeyDeriver(deviceSecret).getMinNewGeneration()));
+                        .setMinKeyGeneration(computeMinKeyGeneration()));
         return runner.awaitDelivery(decision, settings.deliveryTimeout());
+    }
+
+    private int computeMinKeyGeneration() {
+        var deriver = new DeviceKeyDeriver(deviceSecret);
+        return replica.readState(CenterState::wasRestored)
+                ? deriver.getMinGenerationAfterRestore(replica.getEpochMillis())
+                : deriver.getMinNewGeneration();
     }
 
     /** Writes the credentials of the selected devices as CSV, after recording the export in the audit log. */
@@ -81,7 +91,11 @@ public final class DeviceService {
             throw ProblemType.UNAVAILABLE.createException(
                     "This node lacks the newest device secret. Install its bundle, and restart it.");
         }
-        runner.recordAction(principal, "export_credentials", request);
+        runner.commitRequest(
+                new Caller(principal, UUID.randomUUID().toString()),
+                "export_credentials",
+                request,
+                operation -> operation.addAllSubjectDeviceIds(requireNonNullElse(deviceIds, List.of())));
         Map<String, String> bootstrapNodes = Maps.toMap(
                 config.getRegionNames(),
                 region -> BootstrapNodes.createNodeList(config, region).toString());

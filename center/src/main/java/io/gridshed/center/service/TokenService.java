@@ -89,7 +89,9 @@ public final class TokenService {
     /** Lists the tokens by identifier. */
     public Page<TokenDetails> listTokens(PageRequest page) {
         return Page.collectPage(
-                readTokens().tailMap(Strings.nullToEmpty(page.cursor()), false).values().stream(),
+                readTokens().tailMap(Strings.nullToEmpty(page.cursor()), false).values().stream()
+                        // The revocation of a token that was issued after a restored backup has no claims.
+                        .filter(record -> !record.getRole().isEmpty()),
                 page.limit(),
                 TokenRecord::getTokenId,
                 record -> describeToken(record, record.getIsRevoked(), null));

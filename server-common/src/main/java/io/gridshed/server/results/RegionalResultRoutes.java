@@ -15,6 +15,7 @@ import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The routes for one region's versions. The center serves them for every region, and a region for itself. */
@@ -25,6 +26,7 @@ public final class RegionalResultRoutes {
     private final Function<String, RegionResultsClient> regionClients;
 
     private final ListedHashes listedHashes;
+    private final BiConsumer<Request, ResultRequest> auditor;
 
     /** The regional versions that the center has signed for. A rebuilt cell may have lost them. */
     @FunctionalInterface
@@ -33,15 +35,29 @@ public final class RegionalResultRoutes {
         String findHash(String eventId, String region, int version);
     }
 
-    private RegionalResultRoutes(Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
+    private RegionalResultRoutes(
+            Function<String, RegionResultsClient> regionClients,
+            ListedHashes listedHashes,
+            BiConsumer<Request, ResultRequest> auditor) {
+        this.auditor = auditor;
         this.regionClients = regionClients;
         this.listedHashes = listedHashes;
     }
 
-    /** @param regionClients returns a region's client, or throws if this node does not serve the region */
     public static List<Route> createRoutes(
             Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
-        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes);
+        return createRoutes(regionClients, listedHashes, (_, _) -> {});
+    }
+
+    /**
+     * @param regionClients returns a region's client, or throws if this node does not serve the region
+     * @param auditor records a request for a version, before it is sent to the region
+     */
+    public static List<Route> createRoutes(
+            Function<String, RegionResultsClient> regionClients,
+            ListedHashes listedHashes,
+            BiConsumer<Request, ResultRequest> auditor) {
+        RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes, auditor);
         return List.of(
                 Route.defineRoute(
                                 "GET",
@@ -105,9 +121,10 @@ public final class RegionalResultRoutes {
     }
 
     private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
-        getClient(request)
-                .requestVersion(VersionRequests.createRequest(
-                        request.readJson(ResultRequest.class), getEventId(request), request.getPrincipal()));
+        RegionResultsClient client = getClient(request);
+        ResultRequest body = request.readJson(ResultRequest.class);
+        auditor.accept(request, body);
+        client.requestVersion(VersionRequests.createRequest(body, getEventId(request), request.getPrincipal()));
         return listVersions(request);
     }
 
