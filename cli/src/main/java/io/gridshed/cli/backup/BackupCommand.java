@@ -41,7 +41,7 @@ public final class BackupCommand {
         sites.forEach(config::checkSite);
         Checks.checkInput(!Files.exists(backupDirectory), backupDirectory + " already exists");
         List<String> failedSites =
-                new BackupWriter(cluster, command.commandLine().getErr()).writeBackup(backupDirectory, sites);
+                new BackupWriter(cluster, backupDirectory, command.commandLine().getErr()).writeBackup(sites);
         if (!failedSites.isEmpty()) {
             throw new IOException(backupDirectory + " lacks sites=" + failedSites);
         }
@@ -52,8 +52,8 @@ public final class BackupCommand {
     @Command(name = "verify", description = "Check a backup's files against their checksums. Needs no cluster.")
     int verifyBackup(@Parameters(paramLabel = "DIR") Path backupDirectory) throws IOException {
         BackupManifest manifest = BackupManifest.readManifest(backupDirectory);
-        for (BackupManifest.Archive archive : manifest.archives()) {
-            manifest.verifyArchive(backupDirectory, archive.site(), archive.log());
+        for (String site : manifest.listSites()) {
+            manifest.verifySite(backupDirectory, site);
         }
         command.commandLine()
                 .getOut()

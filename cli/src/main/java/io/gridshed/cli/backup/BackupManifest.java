@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.Checks;
@@ -13,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code backup.json}.
@@ -24,8 +27,16 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
     static final int FORMAT_VERSION = 1;
     static final String FILE_NAME = "backup.json";
 
-    /** The snapshot of one log. */
-    record Archive(String site, LogKind log, String sha256) {
+    /**
+     * The snapshot of one log.
+     *
+     * @param unreachedSince of a control log: the cell's start, if it had heard no device since, as a copy of its disks has not
+     */
+    record Archive(
+            String site,
+            LogKind log,
+            String sha256,
+            @Nullable Instant unreachedSince) {
         Archive {
             checkArgument(site != null && log != null && sha256 != null, "an archive needs site, log and sha256");
         }
@@ -38,7 +49,7 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
                 formatVersion,
                 FORMAT_VERSION);
         checkArgument(
-                secretSha256 != null && startedAt != null && archives != null,
+                secretSha256 != null && startedAt != null && archives != null && !archives.isEmpty(),
                 "secret_sha256, started_at and archives are required");
         archives = List.copyOf(archives);
     }
@@ -62,11 +73,23 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
         return archives.stream().map(Archive::site).distinct().toList();
     }
 
-    /** Throws unless the backup has an intact archive of the log. */
-    void verifyArchive(Path backupDirectory, String site, LogKind log) throws IOException {
-        Archive archive = archives.stream()
+    Optional<Archive> findArchive(String site, LogKind log) {
+        return archives.stream()
                 .filter(candidate -> candidate.site().equals(site) && candidate.log() == log)
-                .findFirst()
+                .findFirst();
+    }
+
+    /** Throws unless the backup has an intact archive of each of the site's logs. */
+    void verifySite(Path backupDirectory, String site) throws IOException {
+        for (LogKind log : site.equals(ClusterConfig.CENTER)
+                ? List.of(LogKind.CENTER)
+                : List.of(LogKind.CONTROL, LogKind.READINGS)) {
+            verifyArchive(backupDirectory, site, log);
+        }
+    }
+
+    private void verifyArchive(Path backupDirectory, String site, LogKind log) throws IOException {
+        Archive archive = findArchive(site, log)
                 .orElseThrow(() -> new InvalidInputException("%s has no %s log of site=%s; its sites are %s"
                         .formatted(backupDirectory, log.getLogName(), site, listSites())));
         Path file = getArchiveFile(backupDirectory, site, log);

@@ -101,9 +101,7 @@ final class BackupRestorer {
             Checks.checkInput(!Files.exists(nodeDirectory), nodeDirectory + " exists. Move it away first.");
         }
         for (String site : sites) {
-            for (LogKind log : LogKind.getKinds(config.getVoters(site).getFirst())) {
-                manifest.verifyArchive(backupDirectory, site, log);
-            }
+            manifest.verifySite(backupDirectory, site);
         }
     }
 
@@ -112,7 +110,12 @@ final class BackupRestorer {
         var control = new ControlStateMachine(state);
         long lastIndex =
                 loadArchive(BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL), control) + 1;
-        state.detachFromCell(lastIndex, manifest.startedAt().toEpochMilli());
+        long backupMillis = manifest.startedAt().toEpochMilli();
+        manifest.findArchive(region, LogKind.CONTROL)
+                .map(BackupManifest.Archive::unreachedSince)
+                .ifPresentOrElse(
+                        start -> state.detachFromUnreachedCell(lastIndex, backupMillis, start.toEpochMilli()),
+                        () -> state.detachFromCell(lastIndex, backupMillis));
         createLogs(region, LogKind.CONTROL, lastIndex, writeSnapshot(control));
 
         Path readings = Files.createTempDirectory(stagingDirectory, "snapshot");
@@ -155,7 +158,7 @@ final class BackupRestorer {
                     ApiRequest.createRequest("POST", CenterFence.PATH)
                             .withJson(new CenterFence(now.toEpochMilli(), /* centerRetired= */ true)),
                     CenterFence.class);
-            new BackupWriter(cluster, progress).downloadArchive(region, LogKind.CONTROL, file, cipher);
+            new SnapshotDownloader(cluster, cipher, progress).downloadArchive(region, LogKind.CONTROL, file);
             return file;
         } catch (ProblemException e) {
             throw new IOException(

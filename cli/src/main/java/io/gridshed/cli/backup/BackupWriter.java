@@ -2,30 +2,42 @@ package io.gridshed.cli.backup;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.SecretGenerator;
-import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Copies snapshots from running sites. */
-record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
-    /** A node writes the snapshot and verifies its checksums before it answers. */
-    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofHours(1);
+final class BackupWriter {
+    private static final int MAX_PASS_COUNT = 5;
+
+    private final ClusterDirectory cluster;
+    private final ClusterConfig config;
+    private final Path backupDirectory;
+    private final BackupCipher cipher;
+    private final PrintWriter progress;
+    private final Map<String, List<BackupManifest.Archive>> archivesBySite = new LinkedHashMap<>();
+
+    BackupWriter(ClusterDirectory cluster, Path backupDirectory, PrintWriter progress) {
+        this.cluster = cluster;
+        this.backupDirectory = backupDirectory;
+        this.progress = progress;
+        config = cluster.readConfig();
+        cipher = BackupCipher.readCiphers(cluster.getSecrets()).getLast();
+    }
 
     /**
      * Writes a backup of those {@code sites} that answer, and returns the others.
@@ -33,23 +45,15 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
      * <p>The order makes the later snapshot cover whatever the earlier one refers to: the center lists regional results,
      * and readings and results name device indexes and rounds of the control log.
      */
-    List<String> writeBackup(Path backupDirectory, Collection<String> sites) throws IOException {
-        ClusterConfig config = cluster.readConfig();
+    List<String> writeBackup(Collection<String> sites) throws IOException {
         Instant startedAt = SystemTimeSource.INSTANCE.getInstant();
-        BackupCipher cipher = BackupCipher.readCiphers(cluster.getSecrets()).getLast();
         ClusterDirectory.createPrivateDirectories(backupDirectory);
-        List<BackupManifest.Archive> archives = new ArrayList<>();
-        List<String> failedSites = new ArrayList<>();
-        for (String site :
-                config.getSiteNames().stream().filter(sites::contains).toList()) {
-            try {
-                archives.addAll(
-                        downloadSite(backupDirectory, config.getVoters(site).getFirst(), cipher));
-            } catch (ProblemException | IOException e) {
-                progress.println("Cannot back up site=" + site + ": " + e.getMessage());
-                failedSites.add(site);
-            }
+        if (sites.contains(ClusterConfig.CENTER)) {
+            downloadSite(ClusterConfig.CENTER, null);
         }
+        downloadRegions(config.getRegionNames().stream().filter(sites::contains).toList());
+        List<BackupManifest.Archive> archives =
+                archivesBySite.values().stream().flatMap(List::stream).toList();
         if (!archives.isEmpty()) {
             DurableFiles.syncTree(backupDirectory);
             var manifest =
@@ -59,29 +63,60 @@ record BackupWriter(ClusterDirectory cluster, PrintWriter progress) {
                     Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
             DurableFiles.syncPath(backupDirectory);
         }
-        return failedSites;
+        return config.getSiteNames().stream()
+                .filter(site -> sites.contains(site) && !archivesBySite.containsKey(site))
+                .toList();
     }
 
-    /** Writes a current snapshot of one of the site's logs to {@code file}, encrypted. */
-    void downloadArchive(String site, LogKind log, Path file, BackupCipher cipher) throws IOException {
-        progress.println("Reading the " + log.getLogName() + " log of " + site);
-        ApiRequest request = ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
-                .withAttemptTimeout(SNAPSHOT_TIMEOUT);
-        try (var client = OperatorClient.connectToSite(
-                        cluster, cluster.readConfig().getVoters(site), OperatorClient.DEFAULT_RETRY_TIMEOUT);
-                InputStream body = client.openResponse(request)) {
-            cipher.encryptToFile(body, file);
+    /**
+     * Readings that a region forwards between the destination's snapshot and its own are in neither. So the regions are read
+     * again until no batch from before the backup's start has moved to an earlier one.
+     */
+    private void downloadRegions(List<String> regions) throws IOException {
+        Map<String, Long> startIndexes = new HashMap<>();
+        CellStatuses after = CellStatuses.readStatuses(cluster, regions);
+        for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
+            CellStatuses before = after;
+            for (String region : regions) {
+                before.findNewestStatus(region)
+                        .ifPresent(status -> startIndexes.putIfAbsent(region, status.readingsIndex()));
+                downloadSite(region, before.findUnreachedSince(region).orElse(null));
+            }
+            List<String> laterRegions =
+                    regions.stream().filter(archivesBySite::containsKey).skip(1).toList();
+            if (laterRegions.isEmpty()) {
+                return;
+            }
+            CellStatuses present = CellStatuses.readStatuses(cluster, regions);
+            if (laterRegions.stream()
+                    .noneMatch(region ->
+                            present.mayHaveForwardedSince(before, region, startIndexes.getOrDefault(region, 0L)))) {
+                return;
+            }
+            progress.println("Readings may have moved between regions meanwhile");
+            after = present;
         }
+        throw new IOException("The regions forwarded earlier readings during each of " + MAX_PASS_COUNT
+                + " attempts. Take the backup again once gridshed_readings_outbox_bytes has fallen.");
     }
 
-    private List<BackupManifest.Archive> downloadSite(Path backupDirectory, NodeConfig node, BackupCipher cipher)
-            throws IOException {
+    private void downloadSite(String site, @Nullable Instant unreachedSince) {
+        archivesBySite.remove(site);
         List<BackupManifest.Archive> archives = new ArrayList<>();
-        for (LogKind log : LogKind.getKinds(node).reversed()) {
-            Path file = BackupManifest.getArchiveFile(backupDirectory, node.site(), log);
-            downloadArchive(node.site(), log, file, cipher);
-            archives.add(new BackupManifest.Archive(node.site(), log, BackupManifest.computeFileHash(file)));
+        try {
+            for (LogKind log :
+                    LogKind.getKinds(config.getVoters(site).getFirst()).reversed()) {
+                Path file = BackupManifest.getArchiveFile(backupDirectory, site, log);
+                new SnapshotDownloader(cluster, cipher, progress).downloadArchive(site, log, file);
+                archives.add(new BackupManifest.Archive(
+                        site,
+                        log,
+                        BackupManifest.computeFileHash(file),
+                        log == LogKind.CONTROL ? unreachedSince : null));
+            }
+            archivesBySite.put(site, archives);
+        } catch (ProblemException | IOException e) {
+            progress.println("Cannot back up site=" + site + ": " + e.getMessage());
         }
-        return archives;
     }
 }

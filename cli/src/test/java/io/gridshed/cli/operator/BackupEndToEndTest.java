@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +45,8 @@ class BackupEndToEndTest {
             assertThat(cluster.runCli("backup create", backup).exitStatus()).isZero();
             importDevices("late,north,battery,5\n");
             cluster.runForJson("device move moved --to south");
+            String revokedCredentials = rotateKey("early");
+            rotateKey("early");
             cluster.runForJson("device exempt early --reason later");
             String lostHash = publishResult("lost", "north");
             cluster.runForJson("results change-method restated --method average_10 --reason tariff --confirm");
@@ -56,6 +59,7 @@ class BackupEndToEndTest {
             restoreCell(savedHash, lostHash);
             restoreCenter();
             restoreEverything(savedHash);
+            assertThat(rotateKey("early")).isNotEqualTo(revokedCredentials);
         }
     }
 
@@ -119,6 +123,9 @@ class BackupEndToEndTest {
                 .isEqualTo("south");
         cluster.runForJson("token revoke", token.get("token_id").asText());
         assertThat(cluster.runCli("event list --token-file", tokenFile).err()).contains("revoked");
+        assertThat(cluster.runForJson("token list").findValuesAsText("principal"))
+                .isNotEmpty()
+                .doesNotContain("later");
         cluster.runForJson("device exempt late --reason after-restore");
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> getRegion("north").get("exempt_count").asInt() == 2);
@@ -220,6 +227,16 @@ class BackupEndToEndTest {
                     .withThrowableThat()
                     .withMessageContaining("restored from a backup");
         }
+    }
+
+    /** Returns the new credentials. */
+    private String rotateKey(String deviceId) throws IOException {
+        cluster.runForJson("device rotate-key", deviceId);
+        Path file = directory.resolve(UUID.randomUUID() + ".csv");
+        assertThat(cluster.runCli("device credentials", deviceId, "--output", file)
+                        .exitStatus())
+                .isZero();
+        return Files.readString(file);
     }
 
     private void importDevices(String rows) throws IOException {

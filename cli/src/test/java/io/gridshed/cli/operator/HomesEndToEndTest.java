@@ -22,6 +22,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -278,6 +280,41 @@ class HomesEndToEndTest {
                 .last()
                 .asString()
                 .contains("admin,create_event," + eventId);
+    }
+
+    @Test
+    void findsTheRequestsThatNamedADeviceAtTheEndOfALongList(@TempDir Path directory) throws IOException {
+        List<String> deviceIds = IntStream.range(100, 300)
+                .mapToObj(number -> "audited-device-" + number)
+                .toList();
+        enrollDevices(deviceIds.stream()
+                .map(deviceId -> deviceId + ",north,thermostat,3,")
+                .collect(Collectors.joining("\n")));
+
+        cluster.runForJson("device rotate-key " + String.join(" ", deviceIds));
+        cluster.runCli(
+                "device credentials " + String.join(" ", deviceIds), "--output", directory.resolve("audited.csv"));
+        cluster.runForJson("device remove " + String.join(" ", deviceIds));
+
+        assertThat(cluster.runForJson("audit list --search", deviceIds.getLast())
+                        .findValuesAsText("action"))
+                .containsExactly("rotate_keys", "export_credentials", "remove_devices");
+    }
+
+    @Test
+    void auditsARequestForOneRegionsResult() throws IOException, InterruptedException {
+        cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id regional-request");
+        cluster.runForJson("event cancel regional-request");
+
+        cluster.runCurl(
+                "/v1/events/regional-request/results/regions/north/versions",
+                "--json",
+                "{}",
+                "--oauth2-bearer",
+                cluster.directory.getSecrets().readAdministratorToken());
+
+        assertThat(cluster.runForJson("audit list --search regional-request").findValuesAsText("action"))
+                .contains("request_results");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.gridshed.client.operator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
 import io.gridshed.core.center.AuditLog;
@@ -28,8 +30,13 @@ public record AuditEntry(
         String hash,
         Subject subject) {
 
+    /** A center of release 0.1.0 sends no subject. */
+    public AuditEntry {
+        subject = requireNonNullElse(subject, new Subject(List.of(), List.of(), List.of(), List.of(), List.of()));
+    }
+
     /**
-     * What an action concerned, with at most 100 homes and 100 devices of its exemptions.
+     * What an action concerned, with at most 100 homes and 100 devices.
      *
      * @param eventNames in the order of {@code eventIds}; empty for an unnamed event
      */

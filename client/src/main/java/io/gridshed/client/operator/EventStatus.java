@@ -1,5 +1,7 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ public record EventStatus(
         @Nullable Double estimatedMw,
         double shortfallMw,
         int commandLimitPercent,
-        List<EventAlarm> alarms,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<EventAlarm> alarms,
         long assignedCount,
         long confirmedCount,
         List<String> pendingRegions,

@@ -1,5 +1,7 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +31,8 @@ public record EventSummary(
         long rampInS,
         int priority,
         Map<String, Double> sharesMw,
-        List<String> leftOutRegions,
-        List<String> locallyCancelledRegions) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> leftOutRegions,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> locallyCancelledRegions) {
 
     /** Describes one region's own part of an event. */
     public EventSummary(

@@ -1,5 +1,7 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ public record RegionEventStatus(
         double shortfallMw,
         @Nullable Double commandedMw,
         @Nullable Double commandLimitMw,
-        List<EventAlarm> alarms,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<EventAlarm> alarms,
         long selectedCount,
         long assignedCount,
         long assignedHomeCount,

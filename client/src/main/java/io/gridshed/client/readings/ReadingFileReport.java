@@ -1,5 +1,7 @@
 package io.gridshed.client.readings;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.UploadReport;
 import java.util.List;
@@ -27,7 +29,7 @@ public record ReadingFileReport(
         long repeatedCount,
         long conflictCount,
         long impossibleCount,
-        List<String> problems,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> problems,
         Map<String, Long> readingCountByRegion)
         implements UploadReport {
     public static final int MAX_PROBLEM_COUNT = 20;

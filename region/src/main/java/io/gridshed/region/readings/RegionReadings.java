@@ -10,11 +10,13 @@ import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /** The readings log and store of one voter. */
@@ -93,6 +95,11 @@ public final class RegionReadings implements AutoCloseable {
     /** Returns the readings log, for status, leadership and membership, and for the entries of results. */
     public ReplicatedLog getLog() {
         return log;
+    }
+
+    /** @param startedAt a time before this node's first entry in the control log */
+    public Route createBackupRoute(RegionObservations observations, Instant startedAt) {
+        return new BackupStatusRoute(log, stateMachine.getOutbox(), observations, startedAt).createRoute();
     }
 
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
