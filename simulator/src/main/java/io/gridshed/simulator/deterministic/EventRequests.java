@@ -103,8 +103,7 @@ final class EventRequests extends RequestSource {
         context.observer()
                 .checkModelCase(
                         Promise.P3,
-                        model.events.isPossibleEnd(
-                                event.eventId(), event.sharesMw().keySet(), event.end(), context.getNowMicros()),
+                        model.events.isPossibleEnd(event.eventId(), event.end(), context.getNowMicros()),
                         () -> "event_id=" + event.eventId() + " must not have end=" + event.end());
         long cancelMicros = event.sharesMw().keySet().stream()
                 .mapToLong(region -> model.events.findCancelMicros(event.eventId(), region))

@@ -17,7 +17,6 @@ import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.OperatorRecord;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +120,6 @@ final class SiteRecovery extends RequestSource {
         LogGroup log = cluster.getCenter().getFirst().logs.getFirst();
         log.recreateLog(log.writeBackup(center, backup.lastIndex(), backup.startMillis()));
         cluster.getCenter().forEach(SimulatedServer::startReplacement);
-        model.events.addCenterRestore(Instant.ofEpochMilli(backup.startMillis()));
         finishRecovery(CENTER, Coverage.CENTER_RESTORED);
     }
 
@@ -163,7 +161,6 @@ final class SiteRecovery extends RequestSource {
                 .addCompletionListener(response -> {
                     if (response.outcome() == Outcome.ACKNOWLEDGED) {
                         model.readings.addRebuild(region, context.getNowMicros());
-                        model.events.addRebuild(region, context.getNow());
                         finishRecovery(region, situation);
                     } else {
                         operator.retryLater(

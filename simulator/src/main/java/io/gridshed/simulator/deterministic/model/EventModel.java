@@ -4,22 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** What is cancelled: a cancel is final in each region where it is in effect, also for the event's replacements. */
 public final class EventModel {
     /** @param coversReplacements whether the request names the OpenADR event, instead of its first dispatch event */
     private record Cancel(Operation operation, String eventId, boolean coversReplacements) {}
 
-    /** The center and the cell have both lost the amends of this period, for the events that were over at the rebuild. */
-    private record LostPeriod(String region, Instant backupTime, Instant rebuildTime) {}
-
-    private final Map<String, Instant> rebuildTimes = new HashMap<>();
-    private final List<LostPeriod> lostPeriods = new ArrayList<>();
     private final List<Cancel> cancels = new ArrayList<>();
     private final Map<String, Long> firstChangeMicros = new HashMap<>();
     private final Map<String, Register<Instant>> ends = new HashMap<>();
@@ -29,27 +22,10 @@ public final class EventModel {
     }
 
     /** Returns whether an event that no cancel has named may have {@code end} at {@code nowMicros}. */
-    public boolean isPossibleEnd(String eventId, Set<String> regions, Instant end, long nowMicros) {
+    public boolean isPossibleEnd(String eventId, Instant end, long nowMicros) {
         Register<Instant> register = requireNonNull(ends.get(eventId));
-        Instant earliestEnd = Collections.min(register.findCommittedValues(nowMicros, nowMicros));
-        long fromMicros = lostPeriods.stream()
-                .filter(period -> regions.contains(period.region()) && !earliestEnd.isAfter(period.rebuildTime()))
-                .mapToLong(period -> period.backupTime().toEpochMilli() * 1000)
-                .reduce(nowMicros, Math::min);
         return cancels.stream().anyMatch(cancel -> cancel.eventId().equals(eventId))
-                || register.findCommittedValues(fromMicros, nowMicros).contains(end);
-    }
-
-    public void addRebuild(String region, Instant time) {
-        rebuildTimes.put(region, time);
-    }
-
-    public void addCenterRestore(Instant backupTime) {
-        rebuildTimes.forEach((region, rebuildTime) -> {
-            if (backupTime.isBefore(rebuildTime)) {
-                lostPeriods.add(new LostPeriod(region, backupTime, rebuildTime));
-            }
-        });
+                || register.findCommittedValues(nowMicros, nowMicros).contains(end);
     }
 
     public void addCancel(Operation operation, String eventId, boolean coversReplacements) {
