@@ -22,6 +22,7 @@ import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class RegionNode {
     /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
     public static RunningNode.OperatorApi startSubsystems(NodeContext context, RegionAdapters adapters, Closer closer)
             throws IOException {
+        Instant startedAt = Instant.ofEpochMilli(context.timeSource().getEpochMillis());
         var state = new RegionStateMachine();
         DigestExchange digests = DigestExchange.createExchange(context, state.getRegistry());
         var queries = new CellQueryExecutor(context, state, digests, RoundScheduler.readSettings(context));
@@ -59,6 +61,7 @@ public final class RegionNode {
         List<BindableService> services =
                 new ArrayList<>(List.of(digestStreams, queries.createService(control.getLog()::readBarrier)));
         Map<String, ReplicatedLog> logs = new HashMap<>(Map.of(LogKind.CONTROL.getLogName(), control.getLog()));
+        List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         ReadingSink readingSink;
         if (context.node().isVoter()) {
             ResultStore resultStore = ResultStore.openStore(context);
@@ -77,6 +80,7 @@ public final class RegionNode {
             services.addAll(readings.createServices());
             services.add(results.getService());
             logs.put(LogKind.READINGS.getLogName(), readings.getLog());
+            routes.add(readings.createBackupRoute(observations, startedAt));
             readingSink = readings.getSink();
         } else {
             var relay = new UploadRelay(context, control);
@@ -88,7 +92,6 @@ public final class RegionNode {
         adapters.startGateway(context, control, digests, readingSink, closer);
         adapters.startRpcServer(context, services, closer);
 
-        List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         routes.addAll(control.createRoutes());
         return new RunningNode.OperatorApi(
                 routes, logs, control.getAuditRecorder(), new CellRevocations(state, context.channels()));
