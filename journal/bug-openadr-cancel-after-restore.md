@@ -11,4 +11,4 @@
 **Left.** Such an event has no steps and accepts no amendment. A polled one that its server has deleted runs on: its identifier is a hash, so
 the center cannot ask for it. Both need the document in the regions.
 
-**Test.** `AmendmentTest.cancelsAnEventThatWasRecoveredWithoutItsDocument`.
+**Test.** `AmendmentTest.cancelsAnEventThatWasRecoveredWithoutItsDocument`. `PollingTest.cancelsARecoveredEventThatItsServerHasDeleted` is expected to fail.

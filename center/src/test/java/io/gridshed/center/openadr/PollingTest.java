@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PollingTest {
     private static final String EVENT_ID = RegionViews.deriveId("oe-", "iso/e1");
@@ -419,6 +420,17 @@ class PollingTest {
         server.putEvent("e1", START, document);
 
         startCenter(server.getBaseUrl()).awaitEvent(EVENT_ID, _ -> true);
+    }
+
+    @Test
+    @ExpectedToFail("A restored center lacks the remote identifier of a newer event, so it cannot ask for that event")
+    void cancelsARecoveredEventThatItsServerHasDeleted() throws IOException {
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.createRecoveredEvent(EVENT_ID);
+
+        center.awaitRun("poll", "success");
+
+        assertThat(listActions(center)).contains("openadr_delete_event");
     }
 
     private static ObjectNode createTargetedDocument(String... targets) {
