@@ -1,5 +1,7 @@
 package io.gridshed.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
@@ -95,8 +97,9 @@ record SnapshotDownloader(ClusterDirectory cluster, BackupCipher cipher, PrintWr
         } catch (TimeoutException _) {
             return false;
         } catch (ExecutionException e) {
-            Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
-            Throwables.throwIfUnchecked(e.getCause());
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfUnchecked(cause);
             throw new IllegalStateException(e);
         }
     }
