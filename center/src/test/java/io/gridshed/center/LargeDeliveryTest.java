@@ -91,6 +91,29 @@ class LargeDeliveryTest {
     }
 
     @Test
+    void movesDevicesWhoseRestrictionsExceedAMessage() {
+        // Each reason has 1,500 bytes, so the restrictions of all devices have 75 MB.
+        addOptOuts(5, "\u20ac".repeat(500));
+
+        moveDevices();
+        cluster.awaitConvergence();
+
+        assertThat(cluster.south.state.findOwnedDevices().getCardinality()).isEqualTo(DEVICE_IDS.size());
+        assertThat(cluster.south.state.streamRestrictions())
+                .hasSize(5)
+                .allSatisfy(restriction -> assertThat(cluster.south
+                                .state
+                                .findRestrictedDevices(restriction.getRestrictionId())
+                                .orElseThrow()
+                                .getCardinality())
+                        .isEqualTo(DEVICE_IDS.size()));
+        // The center invents a record with its own time for a device that the source does not report.
+        assertThat(IntStream.range(0, DEVICE_IDS.size())
+                        .mapToLong(cluster.south.state.getRegistry()::getLastAdoptionMillis))
+                .containsOnly(cluster.north.state.getRegistry().getOwnershipEndMillis(0));
+    }
+
+    @Test
     void completesAMoveWhoseRestrictionsAreRemovedWhileItIsPending() {
         List<String> exemptionIds = addOptOuts(16, "");
         cluster.north.isReachable = false;

@@ -7,6 +7,7 @@ import static io.gridshed.center.RegistryCluster.importExemptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.ExemptionImportReport;
@@ -154,6 +155,33 @@ class ProtectiveImportTest {
         assertThat(report.outcome()).isEqualTo(Outcome.UNKNOWN);
         assertThat(cluster.north.state.getRegistry().getDeviceType(0).getExternalName())
                 .isEqualTo("thermostat");
+    }
+
+    @Test
+    void keepsARemovalThatFollowsAnImportWhichAPausedNodeCommitsAgain() throws IOException {
+        String file = DEVICE_HEADER + "d2,north,thermostat,3,h2";
+        CenterServices pausedNode = cluster.createDelayedNode(() -> {
+            importDevices(services, file);
+            return services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d2")));
+        });
+
+        importDevices(pausedNode, file);
+        assertThat(cluster.north.state.findOwnedDevices().getCardinality()).isEqualTo(1);
+
+        importDevices(services, file);
+        assertThat(cluster.north.state.findOwnedDevices().getCardinality()).isEqualTo(2);
+    }
+
+    @Test
+    void changesNothingWhenACompleteImportIsRepeatedUnderItsKey() throws IOException {
+        Caller caller = createCaller();
+        String file = DEVICE_HEADER + "d2,north,thermostat,3,h2";
+        importDevices(services, caller, file);
+        services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d2")));
+
+        assertThat(importDevices(services, caller, file).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+
+        assertThat(cluster.north.state.findOwnedDevices().getCardinality()).isEqualTo(1);
     }
 
     @Test

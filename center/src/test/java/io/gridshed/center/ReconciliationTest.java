@@ -428,7 +428,9 @@ class ReconciliationTest {
     @Test
     void sendsAnExemptionWhileAnEarlierOneIsNotYetInEffect() throws IOException {
         byte[] file = "device_id,region,device_type,rated_kw\nd1,north,battery,5\nd2,north,battery,5\n".getBytes(UTF_8);
-        services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        services.importer()
+                .importDevices(
+                        RegistryCluster.createCaller(), "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
         north.exemptionsInEffect = new CompletableFuture<>();
 
         exemptDevice(shortTimeoutServices, "d1");
@@ -453,7 +455,9 @@ class ReconciliationTest {
                 .map(deviceId -> deviceId + ",north,battery,5\n")
                 .collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", ""))
                 .getBytes(UTF_8);
-        services.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        services.importer()
+                .importDevices(
+                        RegistryCluster.createCaller(), "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
         north.exemptionsInEffect = new CompletableFuture<>();
         reconciler.close();
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -481,13 +485,18 @@ class ReconciliationTest {
             public void close() throws IOException {
                 shortTimeoutServices
                         .importer()
-                        .importDevices("admin", "limits.csv", new ByteArrayInputStream(limits), false, _ -> {});
+                        .importDevices(
+                                RegistryCluster.createCaller(),
+                                "limits.csv",
+                                new ByteArrayInputStream(limits),
+                                false,
+                                _ -> {});
             }
         };
 
         services.importer()
                 .importDevices(
-                        "admin",
+                        RegistryCluster.createCaller(),
                         "ratings.csv",
                         new SequenceInputStream(new ByteArrayInputStream(ratings), endOfUpload),
                         false,
@@ -601,7 +610,13 @@ class ReconciliationTest {
 
     private static ImportReport importFile(CenterServices center, byte[] file) throws IOException {
         List<ImportReport> reports = new ArrayList<>();
-        center.importer().importDevices("admin", "devices.csv", new ByteArrayInputStream(file), false, reports::add);
+        center.importer()
+                .importDevices(
+                        RegistryCluster.createCaller(),
+                        "devices.csv",
+                        new ByteArrayInputStream(file),
+                        false,
+                        reports::add);
         return reports.getLast();
     }
 

@@ -101,10 +101,14 @@ final class RegistryCluster implements Closeable {
     }
 
     static ImportReport importDevices(CenterServices center, String file) throws IOException {
+        return importDevices(center, createCaller(), file);
+    }
+
+    static ImportReport importDevices(CenterServices center, Caller caller, String file) throws IOException {
         List<ImportReport> reports = new ArrayList<>();
         center.importer()
                 .importDevices(
-                        "admin", "devices.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), false, reports::add);
+                        caller, "devices.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), false, reports::add);
         return reports.getLast();
     }
 

@@ -6,11 +6,14 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
+import io.gridshed.core.format.MessageLists;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.replication.OutcomeUnknownException;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.RegionStatus;
 import java.time.Duration;
@@ -36,6 +39,12 @@ final class OutboxDeliverer {
 
     /** The most messages that the region has yet to commit when one with enrollments is sent, that one included. */
     private static final int ENROLLMENT_WINDOW_SIZE = 6;
+
+    /** Of the transfer records in one message or answer. A device can have any number of restrictions. */
+    private static final int MAX_MESSAGE_RECORD_BYTES = 6 << 20;
+
+    /** Of the transfer records in one log entry. A device can have any number of event charges. */
+    private static final int MAX_ENTRY_RECORD_BYTES = ReplicatedLog.MAX_ENTRY_BYTES / 2;
 
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -161,12 +170,28 @@ final class OutboxDeliverer {
                 : replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
         // If a record has changed meanwhile, the next iteration builds the message again.
         if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
-            CompletableFuture<ControlResult> answer = link.applyChange(message.toBuilder()
+            CompletableFuture<ControlResult> answer = sendInParts(message.toBuilder()
                     .setPreviousSequence(getSentSequence(inFlight))
-                    .build());
+                    .setMaxTransferRecordBytes(MAX_MESSAGE_RECORD_BYTES));
             var _ = answer.whenComplete((_, _) -> replica.signalChange());
             inFlight.addLast(new Attempt(batch, answer));
         }
+    }
+
+    /** Waits for the leading parts of a large adoption. Only the last part has the effect of the item's sequence. */
+    private CompletableFuture<ControlResult> sendInParts(RegistryChange.Builder message) {
+        if (message.hasAdoptDevices()) {
+            AdoptDevices.Builder part = message.getAdoptDevices().toBuilder();
+            List<List<TransferRecord>> parts =
+                    MessageLists.partitionBySize(message.getAdoptDevices().getRecordsList(), MAX_MESSAGE_RECORD_BYTES);
+            for (List<TransferRecord> records : parts.subList(0, parts.size() - 1)) {
+                message.setAdoptionPart(part.clearRecords().addAllRecords(records));
+                RejectedChangeException.checkAccepted(
+                        link.getRegion(), Futures.awaitResult(link.applyChange(message.build())));
+            }
+            message.setAdoptDevices(part.clearRecords().addAllRecords(parts.getLast()));
+        }
+        return link.applyChange(message.build());
     }
 
     /** Records the answered attempts at the head of {@code inFlight} in one entry, up to and including one with a release. */
@@ -186,13 +211,21 @@ final class OutboxDeliverer {
             supervisor.mergeLocalActions();
         }
         List<TransferRecord> records = result.getTransferRecordsList();
-        replica.appendEntry(CenterEntry.newBuilder()
-                .setItemDelivered(OutboxItemDelivered.newBuilder()
-                        .setRegion(link.getRegion())
-                        .setCellId(attempt.batch().fence().getCellId())
-                        .setLogIndex(result.getLogIndex())
-                        .setSequence(attempt.batch().getLastSequence())
-                        .addAllTransferRecords(
-                                replica.readState(state -> state.getMessages().reduceTransferRecords(records)))));
+        List<List<TransferRecord>> parts = MessageLists.partitionBySize(
+                replica.readState(state -> state.getMessages().reduceTransferRecords(records)), MAX_ENTRY_RECORD_BYTES);
+        for (int position = 0; position < parts.size(); position++) {
+            replica.appendEntry(CenterEntry.newBuilder()
+                    .setItemDelivered(OutboxItemDelivered.newBuilder()
+                            .setRegion(link.getRegion())
+                            .setCellId(attempt.batch().fence().getCellId())
+                            .setLogIndex(result.getLogIndex())
+                            .setSequence(attempt.batch().getLastSequence())
+                            .setIsPartial(position < parts.size() - 1 || result.getHasMoreTransferRecords())
+                            .addAllTransferRecords(parts.get(position))));
+        }
+        if (result.getHasMoreTransferRecords()) {
+            // The release now names only the remaining devices, and its repetition returns their records.
+            inFlight.clear();
+        }
     }
 }

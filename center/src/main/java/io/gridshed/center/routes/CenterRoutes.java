@@ -330,7 +330,7 @@ public final class CenterRoutes {
     private static void importDevices(DeviceImporter importer, Request request, OutputStream output)
             throws IOException {
         importer.importDevices(
-                request.getPrincipal().name(),
+                Caller.fromRequest(request),
                 request.findQueryParameter("file_name").orElse("request body"),
                 request.openBody(),
                 request.getBooleanQueryParameter("dry_run"),

@@ -2,6 +2,8 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -12,6 +14,8 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.ImportAttempt;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
@@ -71,7 +75,7 @@ public final class DeviceImporter {
 
     /** Throws before the first report if the file is invalid, and has then changed nothing. */
     public void importDevices(
-            String principal, String fileName, InputStream file, boolean isDryRun, ReportListener listener)
+            Caller caller, String fileName, InputStream file, boolean isDryRun, ReportListener listener)
             throws IOException {
         if (!importPermit.tryAcquire()) {
             throw ProblemType.OVERLOADED.createException("Another import is running on this node");
@@ -83,7 +87,9 @@ public final class DeviceImporter {
                         "More than " + MAX_OUTBOX_ITEM_COUNT + " batches of devices are undelivered");
             }
             long initialSequence = replica.readState(state -> state.getOutbox().getLastSequence());
-            try (CsvReader reader = CsvReader.openReader(file, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
+            long auditSequence = replica.readState(state -> state.getAuditLog().getLastSequence());
+            var hashedFile = new HashingInputStream(Hashing.sha256(), file);
+            try (CsvReader reader = CsvReader.openReader(hashedFile, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
                 Set<String> programs = replica
                         .readState(state -> state.getPolicies().listPrograms())
                         .stream()
@@ -100,7 +106,12 @@ public final class DeviceImporter {
             if (isDryRun) {
                 run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", 0);
             } else {
-                run.commitFile(principal, fileName, initialSequence);
+                ImportAttempt attempt = ImportAttempt.newBuilder()
+                        .setFileHash(hashedFile.hash().toString())
+                        .setStartSequence(auditSequence)
+                        .setCaller(caller.principal() + " " + caller.requestId())
+                        .build();
+                run.commitFile(caller.principal(), fileName, attempt, initialSequence);
             }
         } finally {
             importPermit.release();
@@ -114,6 +125,7 @@ public final class DeviceImporter {
         private final Set<String> regions;
         private long committedCount;
         private int committedBatchCount;
+        private boolean isSuperseded;
         private long lastReportNanos = context.timeSource().getMonotonicNanos();
         private @Nullable String conflict;
 
@@ -127,7 +139,8 @@ public final class DeviceImporter {
         }
 
         /** @param initialSequence the outbox's last sequence before the file was checked */
-        void commitFile(String principal, String fileName, long initialSequence) throws IOException {
+        void commitFile(String principal, String fileName, ImportAttempt attempt, long initialSequence)
+                throws IOException {
             String requestId = runner.recordAction(
                     principal,
                     "import_devices",
@@ -136,7 +149,8 @@ public final class DeviceImporter {
                             staged.getRowCount(DeviceRows.Change.NEW),
                             staged.getRowCount(DeviceRows.Change.UPDATED)));
             try {
-                commitBatches(requestId);
+                commitBatches(requestId, attempt);
+                completeAttempt(attempt);
                 checkConcurrentSpellings(initialSequence);
             } catch (LogUnavailableException | OutcomeUnknownException e) {
                 sendReport(
@@ -158,7 +172,10 @@ public final class DeviceImporter {
             if (conflict != null) {
                 sendReport(Outcome.UNKNOWN, conflict, lastSequence);
             } else if (isDelivered) {
-                sendReport(Outcome.ACKNOWLEDGED, null, lastSequence);
+                sendReport(
+                        Outcome.ACKNOWLEDGED,
+                        isSuperseded ? "Another request with this key or file has completed the import." : null,
+                        lastSequence);
             } else {
                 sendReport(
                         Outcome.PENDING,
@@ -167,7 +184,7 @@ public final class DeviceImporter {
             }
         }
 
-        private void commitBatches(String requestId) throws IOException {
+        private void commitBatches(String requestId, ImportAttempt attempt) throws IOException {
             Deque<Append> inFlight = new ArrayDeque<>();
             var pacer = new ImportPacer(replica, links, settings.quoteTimeout());
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
@@ -177,6 +194,7 @@ public final class DeviceImporter {
                 }
                 var content = batch.get().content().toBuilder()
                         .setRequestId(requestId)
+                        .setAttempt(attempt)
                         .setMinKeyGeneration(minKeyGeneration);
                 inFlight.addLast(new Append(
                         content.getRegion(),
@@ -185,6 +203,15 @@ public final class DeviceImporter {
             }
             for (Append append : inFlight) {
                 awaitCommit(append);
+            }
+        }
+
+        /** An import that has skipped rows stays incomplete, so that it can be repeated under its key. */
+        private void completeAttempt(ImportAttempt attempt) {
+            if (conflict == null) {
+                replica.appendEntry(CenterEntry.newBuilder()
+                        .setImportDevices(
+                                DeviceBatch.newBuilder().setAttempt(attempt).setCompletesAttempt(true)));
             }
         }
 
@@ -213,6 +240,7 @@ public final class DeviceImporter {
             if (decision.hasRefusal()) {
                 conflict = decision.getRefusal().getDetail();
             }
+            isSuperseded |= !decision.getRequestId().isEmpty();
             committedCount += append.deviceCount();
             committedBatchCount++;
             sendProgress();

@@ -29,6 +29,11 @@ public final class AuditLog {
         records = new RecordList<>(store, AuditRecord.parser());
     }
 
+    /** Returns 0 if the log is empty. */
+    public long getLastSequence() {
+        return records.isEmpty() ? 0 : records.getLast().getSequence();
+    }
+
     /** Returns the number of records whose sequence is at most {@code sequence}. */
     public int countRecordsUpTo(long sequence) {
         int index = Collections.binarySearch(Lists.transform(records, AuditRecord::getSequence), sequence);

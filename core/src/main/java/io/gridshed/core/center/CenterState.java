@@ -129,7 +129,9 @@ public final class CenterState {
                 return decideOnce(entry.getRequest(), nowMillis).toByteArray();
             }
             case IMPORT_DEVICES -> {
-                return enrollment.importDevices(entry.getImportDevices()).toByteArray();
+                return new ImportAttempts(decisions, enrollment)
+                        .applyBatch(entry.getImportDevices())
+                        .toByteArray();
             }
             case RESULT_VERSION -> {
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
@@ -372,6 +374,10 @@ public final class CenterState {
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
             cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
+            if (delivery.getIsPartial()) {
+                enrollment.completePartOfReleases(delivery, nowMillis);
+                return;
+            }
             enrollment.completeReleases(
                     outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence()),
                     delivery.getTransferRecordsList(),

@@ -12,6 +12,7 @@ import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceGroup;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.MeterRange;
@@ -179,6 +180,17 @@ final class Enrollment {
         items.stream()
                 .filter(item -> item.getChange().hasReleaseDevices())
                 .forEach(item -> completeRelease(item, recordsById, nowMillis));
+    }
+
+    /** Takes the second step for the devices of {@code delivery} alone. Their items keep the others. */
+    void completePartOfReleases(OutboxItemDelivered delivery, long nowMillis) {
+        Set<String> deviceIds = delivery.getTransferRecordsList().stream()
+                .map(record -> record.getDevice().getDeviceId())
+                .collect(Collectors.toSet());
+        completeReleases(
+                outbox.removeReleasedDevices(delivery.getRegion(), delivery.getSequence(), deviceIds),
+                delivery.getTransferRecordsList(),
+                nowMillis);
     }
 
     private void completeRelease(OutboxItem item, Map<String, TransferRecord> recordsById, long nowMillis) {

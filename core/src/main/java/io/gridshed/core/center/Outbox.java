@@ -34,7 +34,7 @@ public final class Outbox {
     /** The sequence of the change that gives a new cell its epoch. It precedes every item, whenever it is sent. */
     public static final long SET_EPOCH_SEQUENCE = 1;
 
-    /** Bounds an item and a batch, so that the transfer records of its releases fit in one log entry. */
+    /** Bounds an item and a batch, so that the transfer records of its releases usually fit in one log entry. */
     static final int MAX_DEVICE_COUNT = 10_000;
 
     /** What a device takes in a serialized list, for the size of a batch. */
@@ -152,6 +152,30 @@ public final class Outbox {
                 List.copyOf(getItems(region).headMap(sequence, true).values());
         items.forEach(this::removeItem);
         return items;
+    }
+
+    /** Takes {@code deviceIds} out of the releases up to {@code sequence}, and returns each release with only those devices. */
+    List<OutboxItem> removeReleasedDevices(String region, long sequence, Set<String> deviceIds) {
+        List<OutboxItem> removedParts = new ArrayList<>();
+        getItems(region).headMap(sequence, true).replaceAll((_, item) -> {
+            if (!item.getChange().hasReleaseDevices()) {
+                return item;
+            }
+            removedParts.add(filterRelease(item, deviceIds::contains));
+            return filterRelease(item, deviceId -> !deviceIds.contains(deviceId));
+        });
+        return removedParts;
+    }
+
+    private static OutboxItem filterRelease(OutboxItem item, Predicate<String> filter) {
+        OutboxItem.Builder filtered = item.toBuilder();
+        filtered.getChangeBuilder()
+                .getReleaseDevicesBuilder()
+                .clearDeviceIds()
+                .addAllDeviceIds(item.getChange().getReleaseDevices().getDeviceIdsList().stream()
+                        .filter(filter)
+                        .toList());
+        return filtered.build();
     }
 
     /** Makes the undelivered enrollments of devices that have just changed keep {@code earlierRecords}, by directory index. */

@@ -146,6 +146,7 @@ public final class RegionInputs {
             case ENROLL_DEVICES, ENROLL_PACKED_DEVICES ->
                 listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
+            case ADOPTION_PART -> change.getAdoptionPart().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case RESTORE_ADOPTIONS ->
                 change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case REDIRECT_DEVICES -> {
@@ -161,6 +162,7 @@ public final class RegionInputs {
                             !part.hasBatch()
                                     && !part.hasSetEpoch()
                                     && !part.hasAdoptDevices()
+                                    && !part.hasAdoptionPart()
                                     && !part.hasRedirectDevices(),
                             "A batch cannot hold change=%s",
                             part.getChangeCase());

@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.format.MessageLists;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -35,10 +36,16 @@ final class RegistryChangeApplier {
                     Rejection.REJECTION_OUT_OF_ORDER,
                     "previous_sequence=" + change.getPreviousSequence() + " is not applied");
         }
-        return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
-                .toBuilder()
-                        .setLastLocalActionSequence(data.auditLog.getLastSequence())
-                        .build();
+        ControlResult.Builder result = (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
+                .toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence());
+        if (change.getMaxTransferRecordBytes() > 0) {
+            List<List<TransferRecord>> parts =
+                    MessageLists.partitionBySize(result.getTransferRecordsList(), change.getMaxTransferRecordBytes());
+            result.clearTransferRecords()
+                    .addAllTransferRecords(parts.getFirst())
+                    .setHasMoreTransferRecords(parts.size() > 1);
+        }
+        return result.build();
     }
 
     private ControlResult applyBatch(RegistryBatch batch) {
@@ -67,7 +74,7 @@ final class RegistryChangeApplier {
                     Rejection.REJECTION_NO_EPOCH, "cell_id=" + data.header.getCellId() + " has no epoch");
         }
         ControlResult result = applyNewChange(change);
-        if (result.getRejection() == Rejection.REJECTION_NONE) {
+        if (result.getRejection() == Rejection.REJECTION_NONE && !change.hasAdoptionPart()) {
             data.header = data.header.toBuilder()
                     .setLastCenterSequence(change.getCenterSequence())
                     .build();
@@ -96,6 +103,7 @@ final class RegistryChangeApplier {
                 enrollment.addTransferRecords(change.getReleaseDevices(), result);
             }
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
+            case ADOPTION_PART -> result.mergeFrom(adoptDevices(change.getAdoptionPart()));
             case RESTORE_ADOPTIONS ->
                 change.getRestoreAdoptions()
                         .getRecordsList()
