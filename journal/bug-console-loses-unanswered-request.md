@@ -11,6 +11,9 @@ We rejected discarding the key when the notice is dismissed, which would create 
 
 **Cost.** A tab polls the audit log for a request that never arrived, until the operator stops that.
 
-**Left.** Several tabs on one node share the browser's six connections, so their polls can delay a cancel. Another tab does not share the key, and only warns of the duplicate.
+Several tabs could also fill the browser's six connections to a node with polls, so that a cancel waited. Their reads now share four Web Locks, at the cost of slower polls in many tabs.
 
-**Tests.** `ConsoleStateTest.reportsARepeatedDispatchWhoseEventWasCancelledAndThenCreatesANewOne`, `keepsTheKeyOfAnUnansweredDispatchOverAReload` and `warnsOfADispatchThatIsOutstandingAfterItsDialogWasClosed`.
+**Left.** Another tab does not share the key, and only warns of the duplicate.
+
+**Tests.** `ConsoleStateTest.reportsARepeatedDispatchWhoseEventWasCancelledAndThenCreatesANewOne`, `keepsTheKeyOfAnUnansweredDispatchOverAReload`,
+`leavesTwoConnectionsFreeForACancelWhateverTheNumberOfTabs` and `warnsOfADispatchThatIsOutstandingAfterItsDialogWasClosed`.

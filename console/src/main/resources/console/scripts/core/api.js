@@ -35,6 +35,33 @@ export function encodePath(parts, ...values) {
   return String.raw(parts, ...values.map(encodeURIComponent));
 }
 
+/**
+ * Runs `sendRead` under one of the locks that all tabs of this node share, as they share the browser's connections.
+ *
+ * @template T
+ * @param {() => Promise<T>} sendRead
+ * @returns {Promise<T>}
+ */
+function runWithSharedConnection(sendRead) {
+  const locks = globalThis.navigator?.locks;
+  if (!locks) {
+    return sendRead();
+  }
+  const waiting = new AbortController();
+  return new Promise((resolve, reject) => {
+    const readOnce = async () => {
+      if (!waiting.signal.aborted) {
+        // A lock that has been granted ignores the signal.
+        waiting.abort();
+        await sendRead().then(resolve, reject);
+      }
+    };
+    for (let index = 0; index < MAX_CONCURRENT_READ_COUNT; index++) {
+      locks.request(`gridshed.read-${index}`, { signal: waiting.signal }, readOnce).catch(() => readOnce());
+    }
+  });
+}
+
 export class ApiClient {
   #token;
   #onUnauthenticated;
@@ -81,7 +108,7 @@ export class ApiClient {
       await new Promise((resolve) => this.#waitingReads.push(() => resolve(undefined)));
     }
     try {
-      return await sendRead();
+      return await runWithSharedConnection(sendRead);
     } finally {
       const startNextRead = this.#waitingReads.shift();
       if (startNextRead) {

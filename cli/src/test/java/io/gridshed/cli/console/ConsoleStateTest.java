@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
+import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.PageRequest;
@@ -304,7 +305,37 @@ class ConsoleStateTest {
     }
 
     @Test
+    void leavesTwoConnectionsFreeForACancelWhateverTheNumberOfTabs() {
+        List<Route> heldReads = new ArrayList<>();
+        tab.page.context().route("**/v1/held", heldReads::add);
+        Page otherTab = tab.page.context().newPage();
+        otherTab.navigate(cluster.getConsoleUrl("center"));
+        for (Page page : List.of(tab.page, otherTab)) {
+            page.evaluate("""
+                    async () => {
+                      const { ApiClient } = await import("./console/scripts/core/api.js");
+                      const api = new ApiClient("", () => {});
+                      globalThis.reads = Promise.all([1, 2, 3, 4].map(() => api.readJson("v1/held")));
+                    }""");
+        }
+        tab.page.waitForCondition(() -> heldReads.size() >= 4);
+        tab.clickButton("Stop all…");
+        tab.clickButton("Stop all events");
+        tab.awaitText(".notice", "Cancel of all events: acknowledged");
+        assertThat(heldReads).hasSize(4);
+
+        for (int index = 0; index < 8; index++) {
+            int expectedCount = index + 1;
+            tab.page.waitForCondition(() -> heldReads.size() >= expectedCount);
+            heldReads.get(index).fulfill(new Route.FulfillOptions().setBody("1"));
+        }
+        assertThat(otherTab.evaluate("reads")).isEqualTo(List.of(1, 1, 1, 1));
+    }
+
+    @Test
     void needsASecondKeyPressToStopAllAndOpensOneDialog() {
+        List<Route> stopRequests = new ArrayList<>();
+        tab.page.route("**/v1/cancel-all", stopRequests::add);
         tab.findButton("Stop all…").focus();
         tab.page.keyboard().down("Enter");
         tab.page.keyboard().down("Enter");
@@ -316,6 +347,7 @@ class ConsoleStateTest {
         tab.awaitCount("dialog", 0);
         tab.page.evaluate("dispatchEvent(new KeyboardEvent('keydown', {key: 'ß', code: 'KeyS', altKey: true}))");
         tab.awaitText("dialog", "Stop all events?");
+        assertThat(stopRequests).isEmpty();
     }
 
     @Test
