@@ -46,7 +46,8 @@ class CommitAnnouncementTest {
         };
         var proposals = new ProposalTracker(TestGroup.GROUP_NAME, TestGroup.TIMEOUT);
         try (var group = new TestGroup(directory, 1, Long.MAX_VALUE)) {
-            var adapter = new StateMachineAdapter(stateMachine, group.getOptions(0), null, null, proposals, listener);
+            var adapter = new StateMachineAdapter(
+                    stateMachine, group.getOptions(0), group.openDirectory(0), null, proposals, listener);
             LogEntryProto entry = LogEntryProto.newBuilder()
                     .setTerm(1)
                     .setIndex(1)
