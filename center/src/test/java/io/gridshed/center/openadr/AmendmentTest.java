@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.center.openadr.TestCenter.Response;
+import io.gridshed.center.service.Caller;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.core.region.proto.EventSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
 class AmendmentTest {
+    private static final Caller OPERATOR = new Caller("admin", "request");
+
     private TestCenter center;
     private String programId;
 
@@ -32,6 +37,30 @@ class AmendmentTest {
     @AfterEach
     void stopCenter() throws IOException {
         center.close();
+    }
+
+    @Test
+    void endsTheNextOccurrenceAtACancelOfTheFirstIdentifier() {
+        String eventId = createEvent(createDocument(500, 0, 500));
+        center.advanceMinutes(10);
+        center.awaitEvent(eventId + "-2", _ -> true);
+
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+
+        center.awaitEvent(eventId + "-2", EventSpec::getIsCancelled);
+        assertThat(center.sendGet("/events?active=true").body()).isEmpty();
+    }
+
+    @Test
+    void refusesAnAmendmentAfterACancelDuringTheRestoreWindow() throws IOException {
+        String eventId = createEvent(createDocument(500));
+        replaceEvent(eventId, createDocument(0));
+
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+        center.failOver();
+
+        assertThat(replaceEvent(eventId, createDocument(600)).status()).isEqualTo(409);
+        assertThat(center.region.events).containsOnlyKeys(eventId);
     }
 
     @Test
@@ -108,6 +137,33 @@ class AmendmentTest {
         replaceEvent(eventId, createDocument(0, 500));
 
         assertThat(center.region.events.get(eventId).getCancelRampMillis()).isEqualTo(120_000);
+    }
+
+    @Test
+    void endsAnOperatorsTargetAtTheNextStepOfEqualValue() {
+        String eventId = createEvent(createEventDocument(programId, START.plusSeconds(60), 500, 500));
+        center.services.events().amendEvent(OPERATOR, eventId, new AmendRequest(0.1, null, null, null, null, null));
+        center.advanceMinutes(1);
+        center.awaitRun("steps", "success");
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 50_000);
+
+        center.advanceMinutes(10);
+
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 250_000);
+    }
+
+    @Test
+    void resumesAtTheNextStepAfterAnOperatorsEarlierEnd() {
+        String eventId = createEvent(createDocument(500, 600));
+        center.services
+                .events()
+                .amendEvent(OPERATOR, eventId, new AmendRequest(null, null, START.plusSeconds(120), null, null, null));
+
+        center.advanceMinutes(5);
+
+        EventSpec next = center.awaitEvent(eventId + "-2", _ -> true);
+        assertThat(next.getStartMillis()).isEqualTo(START.plusSeconds(600).toEpochMilli());
+        assertThat(next.getTargetWatts()).isEqualTo(300_000);
     }
 
     @Test

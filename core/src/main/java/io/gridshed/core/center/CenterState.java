@@ -239,7 +239,8 @@ public final class CenterState {
             return Decision.newBuilder().setIsTokenRevoked(true).build();
         }
         Decision outcome = request.hasOpenadrChange()
-                ? openAdr.applyChange(request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis)
+                ? openAdr.applyChange(
+                        request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis, entryVersion)
                 : applyOperation(request, nowMillis);
         Decision decision = outcome.toBuilder()
                 .setRequestId(request.getRequestId())
@@ -278,8 +279,9 @@ public final class CenterState {
             case REFUSAL ->
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
             case CREATE_EVENT -> events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis);
-            case AMEND_EVENT -> events.amendEvent(request.getAmendEvent(), nowMillis, entryVersion > 1);
-            case CANCEL_EVENTS -> events.cancelEvents(request.getCancelEvents(), nowMillis);
+            case AMEND_EVENT ->
+                openAdr.amendEvent(request.getAmendEvent(), !request.hasOpenadrChange(), nowMillis, entryVersion);
+            case CANCEL_EVENTS -> openAdr.cancelEvents(request.getCancelEvents(), nowMillis, entryVersion);
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(
                         requestId,

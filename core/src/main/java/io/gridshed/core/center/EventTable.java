@@ -256,8 +256,7 @@ public final class EventTable {
         List<EventRecord> selected;
         if (request.getEventId().isEmpty()) {
             selected = events.values().stream()
-                    .filter(event -> nowMillis < getLatestHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
-                            || undeliveredEventIds.contains(event.getEventId()))
+                    .filter(event -> mayStillCurtail(event, nowMillis))
                     .toList();
         } else {
             selected = findEvent(request.getEventId()).stream().toList();
@@ -275,6 +274,11 @@ public final class EventTable {
         Decision.Builder decision = Decision.newBuilder();
         selected.forEach(event -> decision.addEvents(cancelEvent(event, request.getRampMillis(), nowMillis)));
         return decision.build();
+    }
+
+    boolean mayStillCurtail(EventRecord event, long nowMillis) {
+        return nowMillis < getLatestHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
+                || undeliveredEventIds.contains(event.getEventId());
     }
 
     void rebalanceShares(RebalanceShares request) {
@@ -430,7 +434,7 @@ public final class EventTable {
     }
 
     /** A second cancel changes the event only if it shortens the ramp. */
-    private EventRecord cancelEvent(EventRecord current, long rampMillis, long nowMillis) {
+    EventRecord cancelEvent(EventRecord current, long rampMillis, long nowMillis) {
         if (current.getIsCancelled() && current.getCancelRampMillis() <= rampMillis) {
             return current;
         }

@@ -1,24 +1,33 @@
 package io.gridshed.core.center;
 
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The OpenADR programs, events and reports. An event changes in the same entry as the dispatch events behind it. */
 public final class OpenAdrTable {
     static final long MAX_TOTAL_REPORT_LENGTH = 64 << 20;
+
+    /** From this entry version on, an operator's cancels and amends are recorded in the OpenADR event. */
+    private static final int OPERATOR_TRACKING_VERSION = 4;
 
     private final Map<String, OpenAdrObject> objects = new LinkedHashMap<>();
     private final EventTable events;
@@ -37,7 +46,7 @@ public final class OpenAdrTable {
     }
 
     /** Applies {@code operation} and {@code change} if both are accepted, and otherwise neither. */
-    Decision applyChange(OpenAdrChange change, Supplier<Decision> operation, long nowMillis) {
+    Decision applyChange(OpenAdrChange change, Supplier<Decision> operation, long nowMillis, int entryVersion) {
         Decision decision = findConflict(change.getObject())
                 .map(Decisions::refuseAsConflict)
                 .orElseGet(operation);
@@ -46,6 +55,11 @@ public final class OpenAdrTable {
         }
         putObject(change.getObject());
         Decision.Builder result = decision.toBuilder();
+        if (entryVersion >= OPERATOR_TRACKING_VERSION) {
+            return result.addAllEvents(
+                            cancelEach(change.getCancelledEventIdsList(), change.getCancelRampMillis(), nowMillis))
+                    .build();
+        }
         for (String eventId : change.getCancelledEventIdsList()) {
             CancelEvents cancel = CancelEvents.newBuilder()
                     .setEventId(eventId)
@@ -54,6 +68,82 @@ public final class OpenAdrTable {
             result.addAllEvents(events.cancelEvents(cancel, nowMillis).getEventsList());
         }
         return result.build();
+    }
+
+    /** Applies an operator's cancel, which ends the whole OpenADR event of each dispatch event that it selects. */
+    Decision cancelEvents(CancelEvents request, long nowMillis, int entryVersion) {
+        String namedId = request.getEventId();
+        Optional<EventRecord> named = events.findEvent(namedId);
+        if (entryVersion < OPERATOR_TRACKING_VERSION || (!namedId.isEmpty() && named.isEmpty())) {
+            return events.cancelEvents(request, nowMillis);
+        }
+        Set<String> selectedIds = new LinkedHashSet<>();
+        named.ifPresent(_ -> selectedIds.add(namedId));
+        for (EventRecord event : events.listEvents()) {
+            if (named.isEmpty()
+                    ? events.mayStillCurtail(event, nowMillis)
+                    : getFirstEventId(event).equals(getFirstEventId(named.get()))
+                            && (nowMillis < EventTable.getHardEndMillis(event)
+                                    || event.getSharesMap().values().stream().anyMatch(EventTable::isUndelivered))) {
+                selectedIds.add(event.getEventId());
+            }
+        }
+        for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
+            EventLink link = object.getLink();
+            boolean isSelected = link.getEventIdsList().stream().anyMatch(selectedIds::contains)
+                    || (namedId.isEmpty()
+                            && link.getStepsList().stream().anyMatch(step -> nowMillis < step.getEndMillis()));
+            if (isSelected && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
+                updateLink(
+                        object,
+                        builder -> builder.setIsCancelledByOperator(true).clearSteps());
+                // A center that is restored from an earlier backup finds the cancel in the newest dispatch event.
+                link.getEventIdsList().reversed().stream().limit(1).forEach(selectedIds::add);
+            }
+        }
+        return Decision.newBuilder()
+                .addAllEvents(cancelEach(selectedIds, request.getRampMillis(), nowMillis))
+                .build();
+    }
+
+    /** Applies an amend, and records when an operator's amend overrides the present step of an OpenADR event. */
+    Decision amendEvent(AmendEvent request, boolean isByOperator, long nowMillis, int entryVersion) {
+        Decision decision = events.amendEvent(request, nowMillis, entryVersion > 1);
+        if (entryVersion >= OPERATOR_TRACKING_VERSION
+                && isByOperator
+                && !decision.hasRefusal()
+                && (request.hasTargetWatts() || request.hasEndMillis())) {
+            EventRecord amended = decision.getEvents(0);
+            long effectiveMillis = Math.max(nowMillis, amended.getStartMillis());
+            findObject(OpenAdrObject.Type.TYPE_EVENT, getFirstEventId(amended))
+                    .filter(object -> object.getLink().getActiveEventId().equals(request.getEventId()))
+                    .ifPresent(object -> updateLink(object, link -> link.setOperatorAmendMillis(effectiveMillis)));
+        }
+        return decision;
+    }
+
+    /** Returns the records without {@code replaced_event_ids}, which would make a decision quadratic in their count. */
+    private List<EventRecord> cancelEach(Collection<String> eventIds, long rampMillis, long nowMillis) {
+        List<EventRecord> records = new ArrayList<>();
+        for (String eventId : eventIds) {
+            events.findEvent(eventId)
+                    .ifPresent(event -> records.add(events.cancelEvent(event, rampMillis, nowMillis).toBuilder()
+                            .clearReplacedEventIds()
+                            .build()));
+        }
+        return records;
+    }
+
+    /** Raises the change count, so that a change that was prepared before this one is refused. */
+    private void updateLink(OpenAdrObject object, Consumer<EventLink.Builder> update) {
+        OpenAdrObject.Builder successor = object.toBuilder().setChangeCount(object.getChangeCount() + 1);
+        update.accept(successor.getLinkBuilder());
+        putObject(successor.build());
+    }
+
+    /** The first dispatch event of an OpenADR event has that event's identifier. */
+    private static String getFirstEventId(EventRecord event) {
+        return event.getReplacedEventIdsCount() == 0 ? event.getEventId() : event.getReplacedEventIds(0);
     }
 
     /** Links each event of a backup to the dispatch events that have replaced its own since. Their steps are lost. */

@@ -155,7 +155,7 @@ final class EventRequests extends RequestSource {
                 ApiCall.createCall("POST", "/v1/events/{event_id}/cancel")
                         .withParameter("event_id", eventId)
                         .withJson(request));
-        model.events.addCancel(change.operation, eventId, /* coversReplacements= */ false);
+        model.events.addCancel(change.operation, eventId, /* coversReplacements= */ site.equals(CENTER));
         change.addCompletionListener(response -> {
             EventSummary event = response.event();
             if (response.outcome() == Outcome.ACKNOWLEDGED && event != null) {

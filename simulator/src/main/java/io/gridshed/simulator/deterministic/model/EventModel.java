@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** What is cancelled: a cancel is final in each region where it is in effect, also for the event's replacements. */
 public final class EventModel {
-    /** @param coversReplacements whether the request names the OpenADR event, instead of its first dispatch event */
+    /** @param coversReplacements whether the request is sent to the center, which knows every dispatch event */
     private record Cancel(Operation operation, String eventId, boolean coversReplacements) {}
 
     private final List<Cancel> cancels = new ArrayList<>();
