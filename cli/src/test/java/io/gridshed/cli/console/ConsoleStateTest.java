@@ -47,6 +47,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks in Chromium that the console states nothing false after outages, lost responses and concurrent changes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -662,6 +663,23 @@ class ConsoleStateTest {
         }
         tab.searchSection("Audit log", "Add exemption");
         tab.awaitText("main[data-key*=Add] tr:has-text('by device')", "Kind: opt-out");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The center's audit entry of a regional exemption lacks its reason",
+            withExceptions = AssertionError.class)
+    void listsTheReasonOfARegionalExemptionInTheCentersAuditLog() {
+        DeviceDetails device = cluster.center.getDevice(Population.formatDeviceId(10));
+        String key = createKey();
+        try (OperatorClient region = OperatorClient.connectToSite(cluster.directory, device.region())) {
+            region.addExemption(
+                    key, ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(device.deviceId()), "nebulizer"));
+        }
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.runCli("audit list --search", key).contains("add_exemption"));
+
+        assertThat(cluster.runCli("audit list --json --search", key)).contains("nebulizer");
     }
 
     @Test
