@@ -119,8 +119,10 @@ public final class RegionStateMachine implements RegionState {
 
     private void detachWithGap(long logIndex, long gapStartMillis, List<String> eventIds) {
         data.header = data.header.toBuilder()
-                .addLogGaps(
-                        LogGap.newBuilder().setPrecedingLogIndex(logIndex - 1).setStartMillis(gapStartMillis))
+                .addLogGaps(LogGap.newBuilder()
+                        .setPrecedingLogIndex(logIndex - 1)
+                        .setStartMillis(gapStartMillis)
+                        .setDeviceCount(registry.getDeviceCount()))
                 .build();
         LocalAction cancel =
                 createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup", eventIds);

@@ -1,10 +1,12 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.ShadowKind;
@@ -70,7 +72,18 @@ final class RestoreApplier {
                 .orElseGet(() -> EnrollmentApplier.createFirstOwnership(deviceIndex));
         int lastIndex = ownership.getBoundaryMillisCount() - 1;
         long releaseMillis = lastIndex == 0 ? 0 : ownership.getBoundaryMillis(lastIndex - 1);
-        if (move.getTransferMillis() >= releaseMillis) {
+        LogGap gap = Iterables.getLast(data.header.getLogGapsList(), LogGap.getDefaultInstance());
+        if (data.header.getIsRestored()
+                && deviceIndex < gap.getDeviceCount()
+                && ownership.getBoundaryMillis(lastIndex) < gap.getStartMillis()
+                && gap.getStartMillis() < move.getTransferMillis()) {
+            // The device left and returned after the backup, which proves the earlier period up to its own time.
+            data.devices.putOwnership(ownership
+                    .addBoundaryMillis(gap.getStartMillis())
+                    .addBoundaryMillis(move.getTransferMillis())
+                    .addSourceRegions(move.getSourceRegion())
+                    .build());
+        } else if (move.getTransferMillis() >= releaseMillis) {
             data.devices.putOwnership(ownership
                     .setBoundaryMillis(lastIndex, move.getTransferMillis())
                     .setSourceRegions(ownership.getSourceRegionsCount() - 1, move.getSourceRegion())

@@ -13,6 +13,7 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -205,6 +206,30 @@ class SiteLossTest {
 
         assertThat(center.getCell("north").getShadows().getEpoch(center.getCellIndex("north", "d1")))
                 .isPositive();
+    }
+
+    @Test
+    void keepsTheOwnershipThatABackupProvesForADeviceThatLeftAndReturned() {
+        center.importDevices("north", "", "returned");
+        center.importDevices("south", "", "adopted");
+        center.nowMillis += HOUR_MILLIS;
+        center.deliverAllItems();
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        moveDevice("returned", "south");
+        long awayMillis = center.nowMillis;
+        moveDevice("returned", "north");
+        moveDevice("adopted", "north");
+
+        rebuildCell(center.restoreCell("north", backup));
+
+        DeviceRegistry registry = center.getCell("north").getRegistry();
+        int deviceIndex = registry.findDeviceIndex("returned");
+        assertThat(registry.isOwnedAt(deviceIndex, START_MILLIS)).isTrue();
+        assertThat(registry.isOwnedAt(deviceIndex, awayMillis)).isFalse();
+        assertThat(registry.getFormerRegion(deviceIndex, awayMillis)).isEqualTo("south");
+        assertThat(registry.isOwnedAt(deviceIndex, center.nowMillis)).isTrue();
+        assertThat(registry.isOwnedAt(registry.findDeviceIndex("adopted"), START_MILLIS))
+                .isFalse();
     }
 
     private void moveDevice(String deviceId, String destination) {
