@@ -6,7 +6,6 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.collect.Lists;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The header row of a CSV file: the first record that holds every required column under some separator.
@@ -34,6 +35,9 @@ record CsvHeader(
     private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\r\n]");
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
 
+    /** A word with a digit, unless it is a numbered column name such as "Phone1". */
+    private static final Pattern IDENTIFIER = Pattern.compile("(?!.*\\p{L}{3}_?\\d$)(?=.*\\d)[^\\s,;|]+");
+
     /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
     private static final Comparator<CsvHeader> BEST_FIT_FIRST = Comparator.comparingInt(
                     (CsvHeader header) -> CharMatcher.is('"').countIn(String.join("", header.columnNames())))
@@ -49,7 +53,9 @@ record CsvHeader(
                 List<String> missing = findMissingColumns(header.columnKeys(), requiredColumns);
                 if (missing.isEmpty()) {
                     header.skipLines(lines);
-                    return requiredColumns.size() == 1 ? header.skipIfTitle(lines, requiredColumns) : header;
+                    return requiredColumns.size() == 1
+                            ? header.skipIfTitle(lines, sourceName, requiredColumns)
+                            : header;
                 }
                 if (missing.size() < fewestMissing.size()) {
                     fewestMissing = missing;
@@ -68,20 +74,73 @@ record CsvHeader(
                 .formatted(sourceName, String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT));
     }
 
-    /** Returns whether {@code cells} have the name of the only required column, and so are no row of data. */
-    static boolean isHeader(List<String> cells, List<String> requiredColumns) {
+    /** Returns whether {@code cells} have the name of the only required column, and cannot be told to be a row of data. */
+    boolean isPossibleHeader(List<String> cells, List<String> requiredColumns) {
         return requiredColumns.size() == 1
-                && findMissingColumns(Lists.transform(cells, CsvHeader::toKey), requiredColumns)
-                        .isEmpty();
+                && cells.stream().anyMatch(cell -> isRequiredName(cell, requiredColumns))
+                && (hasLabel(requiredColumns) || !hasIdentifier(cells, requiredColumns));
     }
 
-    /** A title such as "Sorted by:,Home ID" can hold one required column. The header is then the next record with a value. */
-    private CsvHeader skipIfTitle(BufferedReader lines, List<String> requiredColumns) throws IOException {
+    String describeAmbiguity() {
+        return "the row is another header than that on line %d; remove the title or this column name, or split the file"
+                .formatted(lineNumber);
+    }
+
+    private static boolean isRequiredName(String cell, List<String> requiredColumns) {
+        return findMissingColumns(List.of(toKey(cell)), requiredColumns).isEmpty();
+    }
+
+    private IntStream streamRequiredIndexes(List<String> requiredColumns) {
+        return IntStream.range(0, columnNames.size())
+                .filter(index -> isRequiredName(columnNames.get(index), requiredColumns));
+    }
+
+    /** Returns the elements of {@code cells} in the required column. */
+    private Stream<String> streamRequiredCells(List<String> cells, List<String> requiredColumns) {
+        return streamRequiredIndexes(requiredColumns)
+                .filter(index -> index < cells.size())
+                .mapToObj(cells::get);
+    }
+
+    private boolean hasIdentifier(List<String> cells, List<String> requiredColumns) {
+        return streamRequiredCells(cells, requiredColumns).anyMatch(IDENTIFIER.asMatchPredicate());
+    }
+
+    /** Returns whether the required name is the value of a label, as in "Sorted by:,Home ID". */
+    private boolean hasLabel(List<String> requiredColumns) {
+        return streamRequiredIndexes(requiredColumns)
+                .anyMatch(index -> index > 0
+                        && columnNames.get(index - 1).endsWith(":")
+                        && !columnNames.get(index).endsWith(":"));
+    }
+
+    private boolean isTitleOf(CsvHeader next, List<String> requiredColumns) {
+        return !hasIdentifier(next.columnNames(), requiredColumns)
+                && (hasLabel(requiredColumns)
+                        || columnNames.size() == 1
+                        || streamRequiredCells(next.columnNames(), requiredColumns)
+                                .anyMatch(cell -> isRequiredName(cell, requiredColumns)));
+    }
+
+    /**
+     * A title can hold one required column, and so can a cell of the first row. Returns the next record with a value if this
+     * one is its title, and throws if either of the two can be the header.
+     */
+    private CsvHeader skipIfTitle(BufferedReader lines, String sourceName, List<String> requiredColumns)
+            throws IOException {
         long nextLineNumber = lastLineNumber + 1;
         while (true) {
             List<CsvHeader> candidates = peekCandidates(lines, nextLineNumber);
+            boolean isDataRow = !hasLabel(requiredColumns)
+                    && candidates.stream()
+                            .anyMatch(next -> next.separator() == separator
+                                    && hasIdentifier(next.columnNames(), requiredColumns));
             for (CsvHeader next : candidates) {
-                if (isHeader(next.columnNames(), requiredColumns)) {
+                if (!isDataRow && isPossibleHeader(next.columnNames(), requiredColumns)) {
+                    if (!isTitleOf(next, requiredColumns)) {
+                        throw new InvalidInputException(
+                                "%s, line %d: %s".formatted(sourceName, nextLineNumber, describeAmbiguity()));
+                    }
                     next.skipLines(lines);
                     return next;
                 }

@@ -179,10 +179,8 @@ public final class CsvReader implements Closeable {
         try {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 if (readCells() && !isRepeatedHeader()) {
-                    if (CsvHeader.isHeader(cells, requiredColumns)) {
-                        throw createError(
-                                "the row is another header than that on line %d; remove the title, or split the file"
-                                        .formatted(header.lineNumber()));
+                    if (header.isPossibleHeader(cells, requiredColumns)) {
+                        throw createError(header.describeAmbiguity());
                     }
                     return true;
                 }

@@ -95,6 +95,32 @@ class CsvReaderTest {
         assertThat(readHomeIds(text)).containsExactly("h1");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Home ID,Reason,Verified by\nH-0,oxygen,Home ID\nH-1,dialysis,Phone\n",
+                "Home ID,Reason,Verified by\nH-0,oxygen,Phone\nH-1,dialysis,Device ID\n",
+                "Home ID,Notes\n\nH-0,phone;Home ID\nH-1,\n",
+                "Home ID\nReason;Home ID\noxygen;H-0\ndialysis;H-1\n",
+                "Home ID,,\nHome ID,Reason,Expires\nH-0,,\nH-1,,\n"
+            })
+    void distinguishesARowThatNamesTheRequiredColumnFromAHeader(String text) throws IOException {
+        assertThat(readHomeIds(text)).containsExactly("H-0", "H-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Home ID,Verified by\nelm,Home ID\noak,Phone\n",
+                "Sorted by,Home ID\nHome ID,Phone1\nH-0,555\n",
+                "Sorted by,Home ID\nHome ID;Reason\nH-0;oxygen\n",
+                "Sorted by:,Home ID\nHome ID,ICD10\nH-0,J96\n"
+            })
+    void refusesAFileWithTwoPossibleHeaders(String text) {
+        assertThatThrownBy(() -> readHomeIds(text))
+                .hasMessageStartingWith("f.csv, line 2: the row is another header than that on line 1");
+    }
+
     @Test
     void neverTakesATitleThatNamesTheOnlyRequiredColumnForTheHeader() throws IOException {
         assertThat(readHomeIds("Sorted by:,Home ID,\n,,\n\nHome ID,Reason,Expires\nh1,oxygen,\n"))
