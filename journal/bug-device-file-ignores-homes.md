@@ -10,6 +10,14 @@
 **Fix.** Exemptions and opt-outs always read both columns, through `ExemptionColumns`. A move, removal or key rotation still reads only
 devices, since widening those to a home is not the safe direction.
 
-**Cost.** An opt-out from a device export now covers the homes too, and the homes count toward the 40,000 identifiers of a request.
+**Cost.** An opt-out from a device export now covers the homes too.
 
 **Test.** `HomesEndToEndTest.restrictsTheHomesOfAFileThatAlsoNamesDevices`.
+
+**What failed.** An independent test of the fixes found three faults in the first version:
+
+- It sent every file with `home_id` to the import of medical lists, which a dispatcher may not use, so a dispatcher could not exempt a device export.
+  Such a file is an ordinary exemption again, now with its homes (`permitsADispatcherToExemptAFileOfDevicesAndHomes`).
+- It refused a `Customer` column as a near miss of `home_id`. Only names of a home or premise are refused now (`ignoresACustomerButNoPremiseInAFileOfDevices`).
+- It refused over 20,000 rows with distinct homes. The command now sends devices and homes as two requests if they exceed one
+  (`exemptsAFileWhoseDevicesAndHomesTogetherExceedOneRequest`). The pair is not atomic, and has two exemption identifiers.

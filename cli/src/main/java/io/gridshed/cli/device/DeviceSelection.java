@@ -33,14 +33,14 @@ final class DeviceSelection {
         return deviceIds.isEmpty() && file != null;
     }
 
-    /** Returns the file if it is more than a list of devices: it names homes, or has reasons or ends. */
+    /** Returns the file if it is more than a list of devices: it names homes instead, or has reasons or ends. */
     Optional<Path> findMedicalList() throws IOException {
         if (file == null || !Files.isRegularFile(file)) {
             return Optional.empty();
         }
         try (CsvReader reader = CsvReader.openReader(file, ExemptionColumns.REQUIRED_COLUMNS)) {
             ExemptionColumns columns = ExemptionColumns.findColumns(reader);
-            boolean isMedicalList = columns.homeId().isPresent()
+            boolean isMedicalList = !columns.deviceId().isPresent()
                     || columns.reason().isPresent()
                     || columns.until().isPresent();
             return isMedicalList ? Optional.of(file) : Optional.empty();
@@ -57,7 +57,7 @@ final class DeviceSelection {
         try (CsvReader reader = CsvReader.openReader(file, ExemptionColumns.REQUIRED_COLUMNS)) {
             ExemptionColumns columns = ExemptionColumns.findColumns(reader);
             if (kind == ExemptionKind.EXEMPTION) {
-                ExemptionColumns.checkHomeColumn(reader);
+                ExemptionColumns.checkPremiseColumn(reader);
             }
             Set<String> fileDeviceIds = new LinkedHashSet<>();
             Set<String> fileHomeIds = new LinkedHashSet<>();
@@ -69,9 +69,9 @@ final class DeviceSelection {
                 if (!columns.homeId().isEmpty()) {
                     fileHomeIds.add(columns.homeId().getText());
                 }
-                if (fileDeviceIds.size() + fileHomeIds.size() > Checks.MAX_ID_COUNT) {
-                    throw reader.createError(
-                            "one command takes at most " + Checks.MAX_ID_COUNT + " devices and homes; split the file");
+                if (Math.max(fileDeviceIds.size(), fileHomeIds.size()) > Checks.MAX_ID_COUNT) {
+                    throw reader.createError("one command takes at most " + Checks.MAX_ID_COUNT
+                            + " devices and as many homes; split the file");
                 }
             }
             Checks.checkInput(

@@ -10,6 +10,7 @@ import io.gridshed.client.auth.Role;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.log.SnapshotArchives;
 import java.io.IOException;
@@ -166,6 +167,56 @@ class HomesEndToEndTest {
         assertThat(cluster.runForJson("device show --site north sibling-" + number)
                         .at("/live/exemptions"))
                 .hasSize(1);
+    }
+
+    @Test
+    void permitsADispatcherToExemptAFileOfDevicesAndHomes() throws IOException {
+        enrollDevices("x1,north,thermostat,3,h60\nx2,north,battery,5,h60");
+
+        cluster.runForJson(
+                "device exempt --token-file",
+                writeFile(issueToken(Role.DISPATCHER)),
+                "--device-file",
+                writeFile("device_id,home_id\nx1,h60\n"));
+
+        assertThat(cluster.runForJson("device show --site north x2").at("/live/exemptions"))
+                .hasSize(1);
+    }
+
+    @Test
+    void ignoresACustomerButNoPremiseInAFileOfDevices() throws IOException {
+        enrollDevices("c1,north,thermostat,3,h61");
+
+        cluster.runForJson("device exempt --device-file", writeFile("device_id,Customer\nc1,J Doe\n"));
+
+        assertRefused("device exempt --device-file", "device_id,Premise ID\nc1,h61\n", "rename it to home_id");
+    }
+
+    @Test
+    void exemptsAFileWhoseDevicesAndHomesTogetherExceedOneRequest() throws IOException {
+        List<Integer> numbers =
+                IntStream.rangeClosed(0, Checks.MAX_ID_COUNT / 2).boxed().toList();
+        String rows = numbers.stream()
+                .map("bulk-%d,north,thermostat,3,bulk-home-%<d\n"::formatted)
+                .collect(Collectors.joining());
+        try (var largeCluster = new InProcessCluster(
+                workDirectory.resolve("large-cluster"), List.of("north"), 300, ZoneId.of("America/Chicago"))) {
+            largeCluster.runForJson(
+                    "device import", writeFile(DEVICE_HEADER + rows + "sibling,north,battery,5,bulk-home-0"));
+            Path file = writeFile(DEVICE_HEADER + rows);
+
+            largeCluster.runForJson("device exempt --idempotency-key bulk --device-file", file);
+            largeCluster.runForJson("device exempt --idempotency-key bulk --device-file", file);
+
+            assertThat(largeCluster
+                            .runForJson("device show --site north bulk-0")
+                            .at("/live/exemptions"))
+                    .hasSize(2);
+            assertThat(largeCluster
+                            .runForJson("device show --site north sibling")
+                            .at("/live/exemptions"))
+                    .hasSize(1);
+        }
     }
 
     @Test

@@ -8,8 +8,9 @@ import java.util.List;
 public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Column until) {
     public static final List<String> REQUIRED_COLUMNS = List.of("home_id or device_id");
 
-    private static final String HOME_SYNONYMS =
-            "^(home|house(hold)?|premises?|site|account|customer|service(point|location))(id|no|number|code)?$";
+    private static final String PREMISE_SYNONYMS =
+            "^(home|house(hold)?|premises?|service(point|location))(id|no|number|code)?$";
+    private static final String HOME_SYNONYMS = PREMISE_SYNONYMS + "|^(site|account|customer)(id|no|number|code)?$";
     private static final List<String> REASON_NAMES =
             List.of("reason", "condition", "equipment", "medical_condition", "medical_equipment");
     private static final List<String> END_NAMES = List.of(
@@ -37,6 +38,11 @@ public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Co
     /** Throws if the file lacks {@code home_id}, and has an ignored column that may be meant for it. */
     public static void checkHomeColumn(CsvReader reader) {
         reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
+    }
+
+    /** Like {@link #checkHomeColumn} for a list of devices, in which a site, account or customer is only a description. */
+    public static void checkPremiseColumn(CsvReader reader) {
+        reader.checkNoNearMiss("home_id", PREMISE_SYNONYMS);
     }
 
     /** Throws if the current row names neither a home nor a device. */
