@@ -21,3 +21,8 @@
 **Cost.** A reader that pauses an export for over 60 s gets an error. A burst of very large exemptions waits up to 10 s and can then get 429.
 
 **Tests.** `SlowClientTest` and `BodyBudgetTest`.
+
+**What failed.** The first version disconnected a client that read an export steadily at 12 KiB/s, as an independent test of the fixes showed. Credit is earned
+when a write returns, and Linux wakes a writer only after a third of the send buffer, up to 4 MB, has drained. The check that runs each second now retries a delayed write, which the
+kernel accepts as soon as there is room. A small send buffer would have limited every download on a distant link, and more credit would have let a vanished reader hold
+its permit for minutes. `SlowClientTest.continuesAnExportWhoseClientReadsAFractionOfTheSendBuffer` shows it.

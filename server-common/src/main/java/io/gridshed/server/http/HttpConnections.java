@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.AbstractEndPoint;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.thread.Scheduler;
@@ -40,6 +41,11 @@ final class HttpConnections implements Connection.Listener {
         deadlines.forEach((endPoint, deadline) -> {
             if (deadline.isExpired()) {
                 endPoint.close(new TimeoutException("The client is silent or too slow"));
+            } else if (deadline.isDelayed() && endPoint instanceof AbstractEndPoint socketEndPoint) {
+                // Linux signals a full socket as writable only after a third of its send buffer has drained, which
+                // takes
+                // a slow reader minutes. It accepts a write earlier, so retry the pending write, if there is one.
+                socketEndPoint.getWriteFlusher().completeWrite();
             }
         });
     }

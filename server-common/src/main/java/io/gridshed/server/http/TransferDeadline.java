@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 final class TransferDeadline {
     static final Duration MAX_CREDIT = Duration.ofSeconds(60);
 
+    private static final Duration DELAYED_CREDIT = MAX_CREDIT.minusSeconds(5);
     private static final int MIN_BYTES_PER_SECOND = 4 << 10;
     private static final int MAX_WRITE_BYTES = 32 << 10;
 
@@ -36,6 +37,11 @@ final class TransferDeadline {
     /** Any thread may call this. The caller then closes the connection, which fails the transfer. */
     boolean isExpired() {
         return isWaiting && monotonicNanos.getAsLong() - deadlineNanos >= 0;
+    }
+
+    /** Returns whether a transfer is waiting, and has less credit left than one with full credit has after 5 s. */
+    boolean isDelayed() {
+        return isWaiting && deadlineNanos - monotonicNanos.getAsLong() < DELAYED_CREDIT.toNanos();
     }
 
     InputStream wrapInput(InputStream input) {

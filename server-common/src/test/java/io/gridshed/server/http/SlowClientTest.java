@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ class SlowClientTest {
     private static final Principal ADMINISTRATOR = TokenAuthority.INITIAL_ADMINISTRATOR;
 
     private final CountDownLatch handlerEnd = new CountDownLatch(1);
+    private final AtomicLong writeCount = new AtomicLong();
     private SocketTestServer server;
 
     @BeforeEach
@@ -53,6 +55,7 @@ class SlowClientTest {
                                     try {
                                         while (true) {
                                             output.write(new byte[1 << 16]);
+                                            writeCount.incrementAndGet();
                                         }
                                     } finally {
                                         handlerEnd.countDown();
@@ -96,6 +99,28 @@ class SlowClientTest {
             server.advanceClock(Duration.ofSeconds(10));
             return handlerEnd.getCount() == 0;
         });
+    }
+
+    /** The kernel reports a full send buffer as writable only after a third of it has drained. */
+    @Test
+    void continuesAnExportWhoseClientReadsAFractionOfTheSendBuffer() throws IOException {
+        Socket socket = server.sendHead("GET /export", ADMINISTRATOR);
+        socket.setReceiveBufferSize(64 << 10);
+        assertThat(readStatusCode(socket)).isEqualTo(200);
+        var blockedWriteCount = new AtomicLong(-1);
+        await().atMost(Duration.ofSeconds(30))
+                .pollInterval(Duration.ofSeconds(1))
+                .until(() -> blockedWriteCount.getAndSet(writeCount.get()) == writeCount.get());
+
+        socket.getInputStream().skipNBytes(512 << 10);
+
+        await().atMost(Duration.ofSeconds(25))
+                .pollInterval(Duration.ofSeconds(1))
+                .until(() -> {
+                    server.advanceClock(Duration.ofSeconds(2));
+                    return writeCount.get() > blockedWriteCount.get();
+                });
+        assertThat(handlerEnd.getCount()).isOne();
     }
 
     /** Without chunks, the end of the connection would look like the end of the file. */
