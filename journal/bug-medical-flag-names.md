@@ -12,3 +12,7 @@ name, so `Assembly` is no flag, and neither is `Critical Peak`. Columns are foun
 **Cost.** None. A list of names is never complete, so the report's ignored columns still need a look.
 
 **Test.** `DeviceFileParserTest.refusesAnExtraColumnThatMayHoldAProtection`.
+
+**What failed.** The first pattern refused any value under `LSE` and under most names with `critical`. An independent test of the fixes had files refused for a load-serving
+entity, `Critical Firmware Update`, `Critical Temp` and `Priority Load Group`. Firmware and temperature columns are now no flags. Under an ambiguous name the value decides:
+`Y` or a medical term refuses the row, and a company, date or group number does not (`acceptsAnExtraColumnWhoseNameResemblesAFlag`).

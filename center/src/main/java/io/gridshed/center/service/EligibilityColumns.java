@@ -1,8 +1,11 @@
 package io.gridshed.center.service;
 
+import com.google.common.base.CharMatcher;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.format.InvalidInputException;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -10,11 +13,24 @@ import java.util.regex.Pattern;
  * cannot store them, so it refuses a row in which they do.
  */
 final class EligibilityColumns {
-    private static final Pattern FLAG_NAME = Pattern.compile(
-            "medic|life(support|sustain|saving)|critical(?!peak|ity)|vulnerab|oxygen|dialysis|ventilator"
-                    + "|(essential|sensitive|protected|priority)(load|customer|care|service)|special(need|care)|electric(ity|ally)?dependent"
-                    + "|^(is|has)?(mbl|lse|psr|dme|med(base(line)?|alert|cert)?|protected)(flag|ind(icator)?|status|yn|customer)?$"
+    private static final String FLAG_SUFFIX = "(flag|ind(icator)?|status|yn|customer)";
+    private static final Pattern FLAG_NAME =
+            Pattern.compile("medic|life(support|sustain|saving)|vulnerab|oxygen|dialysis|ventilator"
+                    + "|(critical|essential|sensitive|protected|priority(?!loadgroup))(load|customer|care|service)"
+                    + "|critical(need|health|ill|condition|facility|" + FLAG_SUFFIX + "?$)"
+                    + "|special(need|care)|electric(ity|ally)?dependent"
+                    + "|^(is|has)?(mbl|lse(?!$)|psr|dme|med(base(line)?|alert|cert)?|protected)" + FLAG_SUFFIX + "?$"
                     + "|exempt|opt(ed)?out|donot|exclu");
+
+    /** These names also have other meanings, such as LSE for a load-serving entity, so the value decides. */
+    private static final Pattern AMBIGUOUS_NAME =
+            Pattern.compile("critical(?!peak|ity|firmware|software|update|temp)|^(is|has)?lse$");
+
+    private static final Pattern PROTECTIVE_VALUE = Pattern.compile(
+            FLAG_NAME.pattern()
+                    + "|^(y|t|true|x|lse|essential)$|^yes|cpap|bipap|respirat|nebuli|concentrator|pump|monitor|wheelchair|hospital");
+    private static final CharMatcher NON_ALPHANUMERIC =
+            CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
     private static final Pattern UNSET_FLAG = Pattern.compile("(?i)|n|no|none|n/a|f|false|0|-");
     private static final Pattern STATUS_NAME = Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible");
     private static final Pattern INACTIVE_STATUS = Pattern.compile(
@@ -22,11 +38,15 @@ final class EligibilityColumns {
                     + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out|moved?.?out|vacant|deceased).*");
 
     private final List<Column> flags;
+    private final List<Column> ambiguousFlags;
+    private final List<Column> groups;
     private final List<Column> statuses;
 
     /** Call it after every stored column has been requested from {@code reader}. */
     EligibilityColumns(CsvReader reader) {
         flags = reader.findIgnoredColumns(FLAG_NAME.asPredicate());
+        ambiguousFlags = reader.findIgnoredColumns(AMBIGUOUS_NAME.asPredicate());
+        groups = reader.findIgnoredColumns(name -> name.contains("priorityloadgroup"));
         statuses = reader.findIgnoredColumns(
                 STATUS_NAME.asPredicate().and(FLAG_NAME.asPredicate().negate()));
     }
@@ -34,8 +54,17 @@ final class EligibilityColumns {
     void checkRow() {
         for (Column flag : flags) {
             if (!UNSET_FLAG.matcher(flag.getOptionalText()).matches()) {
-                throw flag.createError("would be dropped, and the device could be curtailed; load such homes with"
-                        + " 'exemption import' first, and then remove the column");
+                throw createFlagError(flag);
+            }
+        }
+        for (Column flag : ambiguousFlags) {
+            if (flag.getOptionalText().equals("1") || hasProtectiveValue(flag)) {
+                throw createFlagError(flag);
+            }
+        }
+        for (Column group : groups) {
+            if (hasProtectiveValue(group)) {
+                throw createFlagError(group);
             }
         }
         for (Column status : statuses) {
@@ -44,5 +73,16 @@ final class EligibilityColumns {
                         + " 'device remove' if the device is enrolled");
             }
         }
+    }
+
+    private static boolean hasProtectiveValue(Column column) {
+        return PROTECTIVE_VALUE
+                .matcher(NON_ALPHANUMERIC.removeFrom(column.getOptionalText()).toLowerCase(Locale.ROOT))
+                .find();
+    }
+
+    private static InvalidInputException createFlagError(Column flag) {
+        return flag.createError("would be dropped, and the device could be curtailed; load such homes with"
+                + " 'exemption import' first, and then remove the column. If it marks no protection, rename it");
     }
 }

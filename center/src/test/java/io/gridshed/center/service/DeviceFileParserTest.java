@@ -90,6 +90,14 @@ class DeviceFileParserTest {
                 "Life Sustaining Equipment # Y # line 2: Life Sustaining Equipment='Y' would be dropped",
                 "MBL # Y # line 2: MBL='Y' would be dropped",
                 "Critical Load # Y # line 2: Critical Load='Y' would be dropped",
+                "LSE # Y # line 2: LSE='Y' would be dropped",
+                "LSE # Oxygen concentrator # line 2: LSE='Oxygen concentrator' would be dropped",
+                "LSE Flag # A # line 2: LSE Flag='A' would be dropped",
+                "Critical # A # line 2: Critical='A' would be dropped",
+                "Critical Customer # Level 2 # line 2: Critical Customer='Level 2' would be dropped",
+                "Critical Resident # 1 # line 2: Critical Resident='1' would be dropped",
+                "Priority Load # Y # line 2: Priority Load='Y' would be dropped",
+                "Priority Load Group # Medical # line 2: Priority Load Group='Medical' would be dropped",
                 "Oxygen # yes # line 2: Oxygen='yes' would be dropped",
                 "Status,Status # Active,Moved Out # line 2: Status='Moved Out' would be dropped",
                 "Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"
@@ -124,6 +132,19 @@ class DeviceFileParserTest {
                 .isEqualTo(IntStream.range(0, 30_000)
                         .mapToObj(number -> "d" + number)
                         .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "LSE, Junction Valley Power",
+        "Critical Firmware Update, 2026-05-01",
+        "Critical Firmware Update, Y",
+        "Critical Temp, 90",
+        "Priority Load Group, 1"
+    })
+    void acceptsAnExtraColumnWhoseNameResemblesAFlag(String column, String value) throws IOException {
+        assertThat(parseFile("device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value))
+                .hasSize(1);
     }
 
     @Test
