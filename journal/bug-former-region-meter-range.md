@@ -11,3 +11,6 @@
 **Cost.** Such an import waits for those regions, and is `pending` while one is cut off. A range that an earlier release left behind is replaced at its next change.
 
 **Test.** `CenterRegistryTest.sendsANewMeterRangeToEveryFormerRegion`.
+
+**What failed.** The import first waited only for its own outbox items. An unchanged row adds none, so a repetition was acknowledged while the former region was
+still cut off, as an independent test of the fixes showed. It now also waits for a former region with an undelivered change to one of the file's devices (`FormerRegionImportTest`).

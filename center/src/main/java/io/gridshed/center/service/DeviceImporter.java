@@ -161,6 +161,9 @@ public final class DeviceImporter {
             }
             // A former region judges the device's earlier readings by its meter range.
             regions.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
+            // An unchanged row adds no item, but the item of the import that changed it may be undelivered.
+            regions.addAll(
+                    replica.readState(state -> state.getOutbox().findOutdatedFormerRegions(staged.getKnownDevices())));
             // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
             long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             boolean isDelivered = awaitDelivery(lastSequence);

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A device file that has been checked whole, as batches in a temporary file that vanishes with the process. */
 final class StagedImport implements Closeable {
@@ -39,6 +40,7 @@ final class StagedImport implements Closeable {
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
     private final Set<String> releasingRegions = new TreeSet<>();
+    private final RoaringBitmap knownDevices = new RoaringBitmap();
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
     private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
@@ -125,6 +127,11 @@ final class StagedImport implements Closeable {
         return concurrentChecks;
     }
 
+    /** Returns the directory indexes of the file's devices that the directory had, changed or not. */
+    RoaringBitmap getKnownDevices() {
+        return knownDevices;
+    }
+
     Set<String> getReleasingRegions() {
         return releasingRegions;
     }
@@ -140,6 +147,7 @@ final class StagedImport implements Closeable {
 
     private void addRows(DeviceRows rows) throws IOException {
         releasingRegions.addAll(rows.releasingRegions);
+        knownDevices.addN(rows.directoryIndexes.elements(), 0, rows.directoryIndexes.size());
         Arrays.setAll(rowCountByChange, change -> rowCountByChange[change] + rows.rowCountByChange[change]);
         for (var regionRows : rows.rowsByRegion.entrySet()) {
             rowCountByRegion.merge(regionRows.getKey(), (long) regionRows.getValue().rowCount, Long::sum);

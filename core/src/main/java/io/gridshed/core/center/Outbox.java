@@ -116,6 +116,19 @@ public final class Outbox {
         return regions;
     }
 
+    /** Returns the former regions of {@code devices} that have yet to confirm a record that a request has changed. */
+    public Set<String> findOutdatedFormerRegions(RoaringBitmap devices) {
+        Set<String> regions = new TreeSet<>();
+        for (OutboxItem item : listItems()) {
+            if (item.hasRedirectedDevices()
+                    && !item.getRequestId().isEmpty()
+                    && RoaringBitmap.intersects(Bitmaps.decodeBitmap(item.getRedirectedDevices()), devices)) {
+                regions.add(item.getRegion());
+            }
+        }
+        return regions;
+    }
+
     /** Returns, by restriction identifier, the regions that have devices of the restriction and have yet to confirm it. */
     public SetMultimap<String, String> findPendingRestrictions() {
         SetMultimap<String, String> regions = LinkedHashMultimap.create();
