@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of devices and medical lists that depend on the registry's state, and could drop a protection. */
 class ProtectiveImportTest {
@@ -100,6 +101,24 @@ class ProtectiveImportTest {
             assertThat(report.outcome()).isEqualTo(Outcome.UNKNOWN);
             assertThat(report.detail()).contains("H284", "h284");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An exemption of one of two enrolled spellings of a home is acknowledged, and does not cover the other",
+            withExceptions = AssertionError.class)
+    void acknowledgesNoExemptionThatMissesASecondEnrolledSpelling() throws IOException {
+        CenterServices delayedNode =
+                cluster.createDelayedNode(() -> importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,h284"));
+        importDevices(delayedNode, DEVICE_HEADER + "d3,north,thermostat,3,H284");
+        cluster.awaitConvergence();
+
+        Outcome outcome = importExemptions(services, "home_id\nh284\n").outcome();
+
+        assertThat(outcome != Outcome.ACKNOWLEDGED || cluster.north.isExempt("d3"))
+                .as("outcome=%s, but d3 is not exempt", outcome)
+                .isTrue();
     }
 
     @Test

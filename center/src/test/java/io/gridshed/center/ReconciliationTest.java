@@ -75,6 +75,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -157,6 +158,29 @@ class ReconciliationTest {
                         .createEvent(createCaller("create"), request)
                         .outcome())
                 .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An overloaded region among several named ones causes a final refusal as cut off",
+            withExceptions = AssertionError.class)
+    void acceptsTheReplayOfAnEventForTwoRegionsAfterOneWasOverloaded() {
+        var request = EventRequest.createRequest(
+                "E1",
+                new Scope(List.of("north", "south"), null, null, null),
+                0.5,
+                Instant.now().plus(Duration.ofHours(1)));
+        north.isSheddingQuotes = true;
+        try {
+            var _ = services.events().createEvent(createCaller("create"), request);
+        } catch (ProblemException e) {
+            assertThat(e.getProblem().status()).as(e.getMessage()).isEqualTo(503);
+        }
+        north.isSheddingQuotes = false;
+
+        OperationResponse response = services.events().createEvent(createCaller("create"), request);
+
+        assertThat(response.outcome()).as(response.toString()).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     @Test

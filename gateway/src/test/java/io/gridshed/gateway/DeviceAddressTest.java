@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests change the address to which a node pushes. */
 class DeviceAddressTest {
@@ -49,6 +50,23 @@ class DeviceAddressTest {
 
         deliverRequest(upload, OTHER_PORT);
         deliverRequest(sync, OTHER_PORT);
+
+        assertPushArrives();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A copy of a sync that arrives first from another address diverts the device's pushes",
+            withExceptions = AssertionError.class)
+    void pushesToDeviceWhoseSyncWasOvertakenByACopy() {
+        cell.unreachableDeviceCount = 1;
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        cell.runFor(2000);
+
+        for (Request request : cell.requests) {
+            deliverRequest(request, OTHER_PORT);
+            deliverRequest(request, cell.getDeviceAddress(0).getPort());
+        }
 
         assertPushArrives();
     }

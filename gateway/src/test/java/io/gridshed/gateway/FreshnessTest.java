@@ -10,6 +10,7 @@ import io.gridshed.protocol.session.FromNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The read barrier, the send window and opt-outs. All durations are simulated time. */
 class FreshnessTest {
@@ -89,6 +90,20 @@ class FreshnessTest {
         cell.runFor(3000);
 
         assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The send window is a fixed 200 ms, so slower read barriers stop all curtailments",
+            withExceptions = AssertionError.class)
+    void curtailsDevicesWithinAMinuteWhileBarriersTake250Millis() {
+        cell.barrierLatencyMillis = 250;
+        cell.runFor(500);
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(60_000);
+
+        assertThat(cell.countCurtailingDevices()).isEqualTo(cell.devices.size());
     }
 
     @Test

@@ -63,6 +63,9 @@ final class ResultCluster implements AutoCloseable {
     final List<SimulatedRegion> regions = new ArrayList<>();
     final ResultsClient client;
     final List<String> auditEntries = new CopyOnWriteArrayList<>();
+    /** Runs on a request's thread, after it has read the newest change of method. */
+    volatile Runnable afterMethodLookup = () -> {};
+
     private final Path dataDirectory;
     private final Closer closer = Closer.create();
     private final Map<String, Closer> closersByRegion = new HashMap<>();
@@ -186,7 +189,7 @@ final class ResultCluster implements AutoCloseable {
         Map<String, String> requestedMethods = new ConcurrentHashMap<>();
         CenterResults results = CenterResults.startResults(
                 context,
-                new MemoryVersionLog(chains, regionNames, requestedMethods),
+                new MemoryVersionLog(chains, regionNames, requestedMethods, () -> afterMethodLookup.run()),
                 chains,
                 (caller, action, arguments) -> {
                     if (!requestIds.add(caller.requestId())) {
@@ -219,7 +222,10 @@ final class ResultCluster implements AutoCloseable {
 
     /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
     private record MemoryVersionLog(
-            ResultVersionChains chains, List<String> regionNames, Map<String, String> requestedMethods)
+            ResultVersionChains chains,
+            List<String> regionNames,
+            Map<String, String> requestedMethods,
+            Runnable afterMethodLookup)
             implements VersionLog {
         @Override
         public synchronized ResultEntryOutcome appendEntry(EventVersionEntry entry) {
@@ -243,7 +249,9 @@ final class ResultCluster implements AutoCloseable {
 
         @Override
         public Optional<String> findRequestedMethod(String eventId) {
-            return Optional.ofNullable(requestedMethods.get(eventId));
+            Optional<String> method = Optional.ofNullable(requestedMethods.get(eventId));
+            afterMethodLookup.run();
+            return method;
         }
 
         @Override

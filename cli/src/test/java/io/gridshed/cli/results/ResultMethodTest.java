@@ -1,8 +1,10 @@
 package io.gridshed.cli.results;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.cli.results.SimulatedRegion.START;
 import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.gridshed.cli.results.SimulatedRegion.Reading;
@@ -23,8 +25,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What published results say about their coverage, their ramps and their method. */
 class ResultMethodTest extends OneRegionFixture {
@@ -169,6 +173,33 @@ class ResultMethodTest extends OneRegionFixture {
 
         assertThat(changeMethod("average_10", "first-key")).isEqualTo(first);
         assertThat(cluster.client.requestVersion("E1")).isEqualTo(second);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A change of method that is delayed after its last check overwrites a later change in the region",
+            withExceptions = AssertionError.class)
+    void keepsTheLaterOfTwoOverlappingChangesOfMethod() {
+        cluster.runEvent(ResultCluster.createReadings());
+        var hasLaterChangeStarted = new AtomicBoolean();
+        cluster.afterMethodLookup = () -> {
+            // The first change has loaded readings for its view when it makes its last check.
+            if (north.loadedReadingCount.get() > 0 && !hasLaterChangeStarted.getAndSet(true)) {
+                var _ = cluster.client.changeMethod("E1", new MethodChangeRequest("control_group", "Later", true));
+            }
+        };
+
+        var _ = catchThrowable(
+                () -> cluster.client.changeMethod("E1", new MethodChangeRequest("average_10", "Earlier", true)));
+
+        checkState(cluster.auditEntries.size() == 2, "audit_entries=%s", cluster.auditEntries);
+        assertThat(cluster.client
+                        .requestVersion("E1")
+                        .listRegionalManifests()
+                        .getFirst()
+                        .parameters()
+                        .method())
+                .hasToString("control_group");
     }
 
     /** The earlier event has curtailed the devices in the later one's adjustment period. */

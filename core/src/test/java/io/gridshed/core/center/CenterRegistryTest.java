@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CellIdentity;
@@ -18,11 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CenterRegistryTest {
     private final CenterFixture center = new CenterFixture();
@@ -47,6 +50,30 @@ class CenterRegistryTest {
         assertThat(center.getCell("north").getEpoch()).isGreaterThan(sourceEpoch);
         assertThat(center.getCell("north").getRegistry().getFormerRegion(0, 0)).isEqualTo("west");
         assertThat(center.getProgress(move).effectiveRegions()).containsExactly("north", "west");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A region gets an exemption only after every batch of an earlier import of other devices",
+            withExceptions = AssertionError.class)
+    void deliversAnExemptionBeforeTheRestOfAnUnrelatedImport() {
+        center.importDevices("north", "", "medical");
+        center.deliverAllItems();
+        for (String prefix : List.of("a", "b", "c")) {
+            center.importDevices(
+                    "north",
+                    "",
+                    IntStream.range(0, 8000).mapToObj(number -> prefix + number).toArray(String[]::new));
+        }
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setAddRestriction(
+                        Restriction.newBuilder().setRestrictionId("exemption").addDeviceIds("medical")));
+
+        while (!center.isExempt("north", "medical")) {
+            checkState(center.deliverNextItem("north"), "The outbox of region=north has no exemption");
+        }
+
+        assertThat(center.getCell("north").getRegistry().getDeviceCount()).isLessThan(24_000);
     }
 
     @Test

@@ -232,6 +232,20 @@ class SiteLossTest {
                 .isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A rebuilt cell does not know when it owned a removed device, and never takes its earlier readings",
+            withExceptions = AssertionError.class)
+    void ownsTheReadingsOfARemovedDeviceAfterARebuild() {
+        center.importDevices("north", "", "d1");
+        moveDevice("d1", "");
+
+        center.rebuildCell("north");
+
+        assertThat(center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1")))
+                .isGreaterThan(START_MILLIS);
+    }
+
     private void moveDevice(String deviceId, String destination) {
         center.nowMillis += HOUR_MILLIS;
         center.submitRequest(OperatorRequest.newBuilder()

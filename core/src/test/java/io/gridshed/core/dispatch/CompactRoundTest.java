@@ -26,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class CompactRoundTest {
@@ -169,6 +170,28 @@ class CompactRoundTest {
         assertThat(RoaringBitmap.bitmapOfRange(0, DEVICE_COUNT).stream()
                         .filter(region.state.getShadows()::isCurtailment))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A round that was planned from a wrong candidate table halts every correct replica",
+            withExceptions = IllegalStateException.class)
+    void takesACancelAfterTheRoundOfAProposerWithAWrongCandidateTable() {
+        var proposer = new PlannerFixture();
+        proposer.enrollDevices(DEVICE_COUNT, 1);
+        region.enrollDevices(DEVICE_COUNT, 1);
+        // Both tables have the same log index, but only the proposer's has all devices.
+        proposer.advanceRound(DEVICE_COUNT);
+        region.advanceRound(DEVICE_COUNT - 1000);
+        EventSpec.Builder spec = region.createSpec("E1", 20_000, 10);
+        proposer.deliverSpec(spec);
+        region.deliverSpec(spec);
+        region.commitPresence();
+
+        var _ = applyRound(proposer.compactRound(proposer.planRound("E1")));
+        region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
+
+        assertThat(region.getEvent("E1").getSpec().getIsCancelled()).isTrue();
     }
 
     @Test

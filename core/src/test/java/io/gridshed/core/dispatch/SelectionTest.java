@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -64,6 +65,24 @@ class SelectionTest {
 
         assertThat(region.dispatchEvent(createFeederSpec("feeder", 7, ALL_DEVICES, EMERGENCY)))
                 .isEqualTo(245 - 24);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only an emergency takes devices from a feeder that a lower priority has fully used",
+            withExceptions = AssertionError.class)
+    void takesDevicesFromAFeederThatALowerPriorityHasFullyUsed() {
+        int feederCount = 490;
+        connectDevices(20 * feederCount, feederCount);
+        region.dispatchEvent(region.createSpec("lower", ALL_DEVICES, ROUTINE));
+        RoaringBitmap assigned = region.getEvent("lower").assignedDevices();
+        int feeder = IntStream.range(0, feederCount)
+                .filter(number -> IntStream.range(0, 20).allMatch(i -> assigned.contains(number + i * feederCount)))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(region.dispatchEvent(createFeederSpec("higher", feeder, 5, ROUTINE + 1)))
+                .isPositive();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class EventLifecycleTest {
@@ -40,6 +42,38 @@ class EventLifecycleTest {
                 reportedDevices.or(deviceIndexes);
             }
         });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A finished event never leaves the heap or the snapshots of its region",
+            withExceptions = AssertionError.class)
+    void boundsTheSnapshotThroughYearsOfWeeklyEvents() {
+        RegionFixture weeklyRegion = createRegion(1, 1000);
+        long[] snapshotBytesByYear = new long[10];
+
+        for (int week = 0; week < 520; week++) {
+            long startMillis = weeklyRegion.nowMillis;
+            weeklyRegion.deliverEvent(RegionFixture.createSpec("E" + week, 1)
+                    .setStartMillis(startMillis)
+                    .setEndMillis(startMillis + 3_600_000));
+            weeklyRegion.addDevices(
+                    "E" + week,
+                    weeklyRegion
+                            .streamDeviceIndexes()
+                            .filter(index -> index % 2 == 0)
+                            .toArray());
+            weeklyRegion.advanceBy(Duration.ofDays(7));
+            if (week % 52 == 51) {
+                snapshotBytesByYear[week / 52] = weeklyRegion
+                        .state
+                        .captureSnapshot()
+                        .mapToLong(SnapshotPart::getSerializedSize)
+                        .sum();
+            }
+        }
+
+        assertThat(snapshotBytesByYear[9]).isLessThan(snapshotBytesByYear[4] * 3 / 2);
     }
 
     @Test

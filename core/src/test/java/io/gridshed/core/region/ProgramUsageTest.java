@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks program usage where displacements, ramps, moves and season starts meet. */
@@ -124,6 +125,25 @@ class ProgramUsageTest {
         south.advanceTo(START_MILLIS + LIMIT_MILLIS);
         south.addDevices("E1", 0, 1);
         assertThat(south.getCurtailedDevices()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A move carries a count without dates, so a corrected season start cannot remove a part of it",
+            withExceptions = AssertionError.class)
+    void recountsTheEventsOfAMovedDeviceAfterACorrectedSeasonStart() {
+        putSeasonStart(START_MILLIS - DAY_MILLIS);
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        north.releaseDevices("E1", 0);
+        north.advanceTo(START_MILLIS + 3 * MINUTE_MILLIS);
+        north.startEvent("E2", 0);
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+        adoptDevices(releaseDevices("d0"));
+
+        putSeasonStart(START_MILLIS + 2 * MINUTE_MILLIS);
+
+        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
     }
 
     @Test

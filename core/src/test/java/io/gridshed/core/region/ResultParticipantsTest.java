@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
@@ -51,6 +52,33 @@ class ResultParticipantsTest {
                 ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No event credits what an offline device sheds between its move and the end of its lease",
+            withExceptions = AssertionError.class)
+    void creditsADeviceThatStaysCurtailedAfterItWasMovedOffline() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(4) + 1);
+        region.applyChange(change -> change.setReleaseDevices(
+                ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
+        reportStatus(0, 10, getAssignmentIndex("A"), 60);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Result rows name an exemption as a release's cause, also to the role settlement, which may not read exemptions",
+            withExceptions = AssertionError.class)
+    void omitsAnExemptionFromTheCommandsOfAResultRow() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(4));
+        region.addRestriction(RegionFixture.createExemption("medical", "d0"));
+
+        assertThat(getParticipant("A").commands()).doesNotContain("exemption");
     }
 
     @Test

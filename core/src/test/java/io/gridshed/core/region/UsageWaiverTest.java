@@ -9,13 +9,16 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Devices 0 and 1 are selected for an event that begins in 4 minutes. */
@@ -51,6 +54,26 @@ class UsageWaiverTest {
         assertThat(findEligibleDevices()).containsExactly(0, 2);
         assertThat(region.state.getRegistry().getLastReleaseMillis(0)).isZero();
         assertThat(planWaivers()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the source region waives a charge, so a device that is moved while offline stays charged",
+            withExceptions = AssertionError.class)
+    void waivesMovedDeviceThatConfirmsInItsNewRegionBeforeTheBegin() {
+        RegionFixture south = RegionFixture.createRegion(2, 0);
+        ControlResult release = region.applyChange(change -> change.setReleaseDevices(
+                ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
+        south.applyChange(change -> change.setAdoptDevices(
+                AdoptDevices.newBuilder().setEpoch(3).addAllRecords(release.getTransferRecordsList())));
+        observations.recordConfirmation(0, south.state.getShadows().getIndex(0));
+
+        UsageWaivers.planWaivers(
+                        PartitionReader.readWholeRegion(south.state, observations, DispatchSettings.DEFAULT),
+                        () -> south.nowMillis)
+                .forEach(waiver -> south.applyEntry(entry -> entry.setUsageWaiver(waiver)));
+
+        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isZero();
     }
 
     @Test

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One device moves between three cells. Its reading for interval n is n Wh. */
 class ReadingForwardingTest {
@@ -201,6 +202,25 @@ class ReadingForwardingTest {
                 .isFalse();
         south.expireReadings(toMillis(3));
         assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The outbox holds 256 MiB, so further moved devices keep their readings, and drop them after 48 hours",
+            withExceptions = AssertionError.class)
+    void takesTheReadingsOfAMovedDeviceBehindThoseOfHalfAMillionOthers() {
+        moveDevice(north, south, toMillis(3));
+        // 48 hours of one device's readings take about 770 bytes.
+        long outboxSizeBytes = 500_000 * 770L;
+        var sink = new OwnerRoutingSink(
+                south.localSink,
+                south.getState().getRegistry(),
+                south.log::appendEntry,
+                () -> outboxSizeBytes,
+                OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
+
+        assertThat(sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS)).isTrue();
     }
 
     private TransferRecord moveDevice(Cell source, Cell destination, long timeMillis) {

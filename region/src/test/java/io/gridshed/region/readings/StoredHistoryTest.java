@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.gridshed.region.readings.TestBatches.GRID;
 import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When meters are surveyed, and how late readings can be corrected. */
 class StoredHistoryTest {
@@ -110,6 +112,33 @@ class StoredHistoryTest {
         var query = new ReadingQuery(
                 log.readBarrier().join(), 0, 1, toMillis(PINNED_INTERVAL), toMillis(PINNED_INTERVAL + 1));
         assertThat(readings.readBlock(query).getEnergyWattHours(0, 0)).isEqualTo(77);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An import compares its rows with the store before it appends them, and misses an upload in between",
+            withExceptions = AssertionError.class)
+    void doesNotCountAnImportedRowThatLosesToAConcurrentUpload() {
+        var delayedSink = new LogReadingSink(
+                entry -> {
+                    sink.submitWithoutDelay(createBatch(0, createChunk(0, 50))).join();
+                    return log.appendEntry(entry);
+                },
+                validator,
+                timeSource,
+                new SimpleMeterRegistry());
+        var request = ReadingFileBatch.newBuilder();
+        request.addRunsBuilder()
+                .setDeviceId("d0")
+                .setChunk(ByteString.copyFrom(createChunk(0, 77).getEncoded()));
+
+        ReadingFileReply reply =
+                new ReadingFileService(control, validator, delayedSink, log, readings).storeBatch(request.build());
+
+        var query = new ReadingQuery(log.readBarrier().join(), 0, 1, toMillis(0), toMillis(1));
+        checkState(readings.readBlock(query).getEnergyWattHours(0, 0) == 50, "The upload did not commit first");
+        assertThat(reply.getCountedCount()).isZero();
     }
 
     private ReadingFileReply correctReading(int interval) {

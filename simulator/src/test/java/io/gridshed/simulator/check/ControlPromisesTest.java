@@ -15,6 +15,7 @@ import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises about operator requests and cut-off regions. */
 class ControlPromisesTest {
@@ -137,6 +138,19 @@ class ControlPromisesTest {
             addRounds(createCutOffHistory(300), 20, 100)
                     .addFault(100, ServerStep.CUT_POWER, NORTH_NODES, List.of())
                     .addFault(120, ServerStep.RESTART, NORTH_NODES, List.of())
+                    .assertViolates("had no round", Promise.P9);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The checker demands no progress with two impaired nodes, also of five voters",
+                withExceptions = AssertionError.class)
+        void detectsRoundsThatStopWhileThreeOfFiveVotersRun() {
+            List<String> voters = List.of("north-1", "north-2", "north-3", "north-4", "north-5");
+
+            addRounds(createCurtailedHistory(300), 20, 100)
+                    .addFault(50, ServerStep.PARTITION_LINK, voters, CENTER_NODES)
+                    .addFault(100, ServerStep.PAUSE, voters.subList(0, 2), List.of())
                     .assertViolates("had no round", Promise.P9);
         }
 

@@ -27,6 +27,7 @@ import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises that the device log decides. */
 class DevicePromisesTest {
@@ -177,6 +178,30 @@ class DevicePromisesTest {
         @Test
         void detectsOnlineDeviceThatIsSentNoRelease() {
             createCurtailedHistory(200).cancelEvent(50, ALL_REGIONS).assertViolates("was sent nothing", Promise.P4);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The checker accepts a release that is first sent minutes after the cancel",
+                withExceptions = AssertionError.class)
+        void failsHistoryInWhichAnOnlineDeviceIsReleasedFiveMinutesAfterTheCancel() {
+            HistoryBuilder history = createCurtailedHistory(400)
+                    .cancelEvent(50, ALL_REGIONS)
+                    .deliverCommand(350, "n1", createRelease(11));
+
+            assertThat(history.checkHistory().hasPassed()).isFalse();
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The checker requires only that a release is sent once, and not that it is applied",
+                withExceptions = AssertionError.class)
+        void failsHistoryInWhichAnOnlineDeviceNeverAppliesItsRelease() {
+            HistoryBuilder history = createCurtailedHistory(400)
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addRow(52, "n1", TRANSMITTED, createRelease(11));
+
+            assertThat(history.checkHistory().hasPassed()).isFalse();
         }
 
         @Test

@@ -205,9 +205,13 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {
+        return addRound(seconds, "E1", region, revision, addedIds);
+    }
+
+    HistoryBuilder addRound(double seconds, String eventId, String region, long revision, String... addedIds) {
         return addRecord(
                 HistoryFile.ROUNDS,
-                new RoundRecord("E1", region, 1, revision, 1, 10, toMicros(seconds), List.of(addedIds), List.of()));
+                new RoundRecord(eventId, region, 1, revision, 1, 10, toMicros(seconds), List.of(addedIds), List.of()));
     }
 
     HistoryBuilder addFault(double seconds, String action, List<String> nodeIds, List<String> peerIds) {

@@ -4,6 +4,7 @@ import io.gridshed.simulator.fault.ServerStep;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises about readings and result versions. */
 class ResultPromisesTest {
@@ -51,6 +52,19 @@ class ResultPromisesTest {
         @Test
         void detectsLostReading() {
             createMeteredHistory(200)
+                    .addResultRow("E1", 10, 30, 2)
+                    .assertViolates("reading_count=2, but 3 were acknowledged", Promise.P7);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The checker requires no reading of a device that another event selected at any time",
+                withExceptions = AssertionError.class)
+        void detectsLostReadingOfADeviceThatALaterEventSelects() {
+            createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(2, "north", 1, "n1")
+                    .addRound(390, "E2", "north", 1, "n1")
                     .addResultRow("E1", 10, 30, 2)
                     .assertViolates("reading_count=2, but 3 were acknowledged", Promise.P7);
         }
@@ -152,6 +166,16 @@ class ResultPromisesTest {
                     .assertViolates(
                             "version=200000000 of event_id=E1 at site=north has previous_manifest_hash=null",
                             Promise.P8);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The checker accepts a first regional version of 1,000,000 or more without a rebuild",
+                withExceptions = AssertionError.class)
+        void detectsRegionalChainWithoutVersion1InACellThatWasNeverRebuilt() {
+            createTwoVersions()
+                    .readManifest(200, false, "E1", "north", 200_000_000, "c", null, 1)
+                    .assertViolates("previous_manifest_hash=null", Promise.P8);
         }
 
         @Test

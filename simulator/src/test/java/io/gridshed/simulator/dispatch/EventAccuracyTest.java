@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventAccuracyTest {
     /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
@@ -29,5 +31,15 @@ class EventAccuracyTest {
                 assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An interval that two events commanded biases the second event's total by about -6%",
+            withExceptions = AssertionError.class)
+    void verifiesTheSecondOfTwoConsecutiveEventsWithinThreePercent() {
+        var study = new EventAccuracyStudy(Timeline.BACK_TO_BACK, LoopFleet.STEADY, 1500, 300);
+
+        assertThat(study.runTrials(2).getLast().computeRelativeErrors().mean()).isCloseTo(0, within(0.03));
     }
 }

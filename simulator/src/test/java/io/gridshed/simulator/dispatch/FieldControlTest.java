@@ -1,6 +1,7 @@
 package io.gridshed.simulator.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.dispatch.Strata;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -177,6 +179,31 @@ class FieldControlTest {
         loop.runUntil(661);
 
         assertShedRatios(loop, 360, 660, 0.95, 1.05);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a day of history, meters that report 0 W hide shed, and the event far exceeds its target",
+            withExceptions = AssertionError.class)
+    void holdsTargetWithDeadMetersAndNoHistory() {
+        ClosedLoop loop = startEvent("half-zero");
+        loop.runUntil(661);
+
+        assertShedRatios(loop, 360, 660, 0, 1.05);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The live 95% interval omits the meters' delay, so it misses the true shed while that rises",
+            withExceptions = AssertionError.class)
+    void coversTrueShedWithLiveIntervalWhileShedRises() {
+        ClosedLoop loop = startEvent("field");
+        loop.runUntil(241);
+
+        // The report and the truth at 1, 2 and 3 minutes. Three standard errors exceed the 95% interval by half.
+        assertThat(IntStream.of(120, 180, 240).mapToObj(loop::getSample))
+                .allSatisfy(sample -> assertThat(sample.reportedWatts())
+                        .isCloseTo(sample.truth().shedWatts(), within(3 * sample.standardErrorWatts())));
     }
 
     @ParameterizedTest

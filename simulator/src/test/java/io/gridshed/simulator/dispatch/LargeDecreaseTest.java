@@ -3,8 +3,10 @@ package io.gridshed.simulator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the true shed for 25 minutes after a decrease whose rebound exceeds the new target. */
 class LargeDecreaseTest {
@@ -16,5 +18,16 @@ class LargeDecreaseTest {
 
         assertThat(Arrays.stream(ratios).min().orElseThrow()).isGreaterThan(0.9 - run.standardErrorRatio());
         assertThat(ratios[ratios.length - 1]).isLessThan(1.05 + 2 * run.standardErrorRatio());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "On appliances that rebound, the shed is a multiple of the new target 6 minutes after a decrease by 90%",
+            withExceptions = AssertionError.class)
+    void nearsNewTargetWithinSixMinutes() {
+        var run = DecreaseStudy.runDecrease("field", 20_000, 1, 90, 20);
+
+        assertThat(run.shedRatios()[360 / ClosedLoop.SAMPLE_SECONDS]).isLessThan(1.05 + 2 * run.standardErrorRatio());
     }
 }

@@ -1,22 +1,29 @@
 package io.gridshed.simulator.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fault.ServerStep;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScenarioFilesTest {
     private static final Path SCENARIO_DIRECTORY = Path.of("..", "scenarios");
@@ -39,6 +46,29 @@ class ScenarioFilesTest {
 
         assertThat(file).hasFileName(scenario.name() + ".yaml");
         assertThat(scenario.timeline()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "long-cut-off does not claim P10, and the three scenarios for all promises claim neither P9 nor P10",
+            withExceptions = AssertionError.class)
+    void claimsEveryPromiseThatTheGuaranteesListForAScenario() throws IOException {
+        var rowPattern = Pattern.compile("scenario run scenarios/(\\S+) [^|]*\\| ([^|]+) \\|");
+        List<MatchResult> rows = rowPattern
+                .matcher(Files.readString(Path.of("..", "docs", "guarantees.md")))
+                .results()
+                .toList();
+        checkState(!rows.isEmpty(), "docs/guarantees.md lists no scenario");
+
+        assertThat(rows).allSatisfy(row -> {
+            Path file = SCENARIO_DIRECTORY.resolve(row.group(1));
+            assertThat(ScenarioFiles.readScenario(file, ScenarioFiles.Overrides.NONE)
+                            .scenario()
+                            .promises())
+                    .as(row.group(1))
+                    .containsAll(parsePromises(row.group(2)));
+        });
     }
 
     @Test
@@ -97,6 +127,19 @@ class ScenarioFilesTest {
     void drawsTheSameRandomFaultsFromTheSameSeed() {
         assertThat(drawRandomFaults(1)).hasSizeGreaterThan(100).isEqualTo(drawRandomFaults(1));
         assertThat(drawRandomFaults(1)).isNotEqualTo(drawRandomFaults(2));
+    }
+
+    /** Parses "All", a range such as "P1 to P6", or a list such as "P7, P8". */
+    private static Collection<Promise> parsePromises(String text) {
+        List<Promise> promises = Pattern.compile("P\\d+")
+                .matcher(text)
+                .results()
+                .map(match -> Promise.valueOf(match.group()))
+                .toList();
+        if (text.equals("All")) {
+            return EnumSet.range(Promise.P1, Promise.P10);
+        }
+        return text.contains(" to ") ? EnumSet.range(promises.getFirst(), promises.getLast()) : promises;
     }
 
     private static List<Step> drawRandomFaults(long seed) {
