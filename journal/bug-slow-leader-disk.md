@@ -18,6 +18,13 @@ order is strict, so a fault that all voters share moves nothing; the delay cover
 A log is stalled after 3 s without a flush, or 10 s without an applied entry, and its node is then not ready. Ratis refuses a transfer before the
 first commit of a term and during a membership change, so the leader then asks the successor directly to stand for election.
 
+## What failed
+
+The first rule needed only one less impaired voter. An independent test of the fix gave the leader an fsync of 3.5 s while one of three voters was down, or while
+the followers took 2 s. The leader handed over, no vote was stored within the election's timeout, and the cell had no leader for as long as the disk was slow. The
+release had served slowly there. Each voter now reports whether its last flush outlasted a 250 ms sample, and a handover needs a majority whose flush did not.
+Remembering a slow flush for a fixed time would either expire between two rounds, or let one delay on a follower keep a stalled leader.
+
 ## Cost
 
 By its two delays, a handover starts about 6 s after the disk stalls. A disk that completes a write every 3 s keeps its leader.

@@ -9,13 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Decides when a leader that cannot do its job hands over, and to which voter.
  *
  * <p>The successor must be strictly less impaired, so leadership stays where it is if all voters have the same fault.
  * It must have been so for {@link #HANDOVER_DELAY}, since voters notice the start and end of a common fault at
- * different times. Not thread-safe.
+ * different times. A handover cannot be undone, so a majority must be able to store its votes in time. Not thread-safe.
  */
 public final class HandoverRule {
     static final Duration HANDOVER_DELAY = Duration.ofSeconds(3);
@@ -48,10 +49,26 @@ public final class HandoverRule {
         long nowNanos = ticker.read();
         startNanosByCandidate.keySet().retainAll(candidateIds);
         candidateIds.forEach(nodeId -> startNanosByCandidate.putIfAbsent(nodeId, nowNanos));
+        List<String> promptVoterIds = Stream.concat(Stream.of(leader), voters.stream())
+                .filter(voter -> !voter.getIsDiskSlow())
+                .map(ReplicaStatus::getNodeId)
+                .toList();
+        if (!isMajority(promptVoterIds, leader)) {
+            return Optional.empty();
+        }
         return candidateIds.stream()
+                .filter(promptVoterIds::contains)
                 .filter(nodeId ->
                         nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= HANDOVER_DELAY.toNanos())
                 .findFirst();
+    }
+
+    private static boolean isMajority(List<String> nodeIds, ReplicaStatus leader) {
+        return leader.getVoterSetsList().stream()
+                .allMatch(voterSet -> voterSet.getMembersList().stream()
+                                .filter(member -> nodeIds.contains(member.getNodeId()))
+                                .count()
+                        > voterSet.getMembersCount() / 2);
     }
 
     /** Forgets earlier rounds. Call it while this node is no impaired leader, and after each handover. */

@@ -178,6 +178,7 @@ final class LocalReplica implements ReplicaView {
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .setIsStalled(health.isStalled())
+                .setIsDiskSlow(health.isDiskSlow())
                 .addAllFailedDuties(health.getFailedDuties())
                 .addAllVoterSets(getMembership().voterLists())
                 .build();

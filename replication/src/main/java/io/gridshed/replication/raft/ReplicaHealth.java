@@ -1,6 +1,7 @@
 package io.gridshed.replication.raft;
 
 import com.google.common.base.Ticker;
+import io.gridshed.replication.consensus.SlowFlushDetector;
 import io.gridshed.replication.consensus.StallDetector;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +19,10 @@ final class ReplicaHealth {
 
     private final StallDetector flushDetector = new StallDetector(FLUSH_TIMEOUT, Ticker.systemTicker());
     private final StallDetector applyDetector = new StallDetector(APPLY_TIMEOUT, Ticker.systemTicker());
+    private final SlowFlushDetector slowFlushDetector = new SlowFlushDetector();
     private final Map<String, BooleanSupplier> checksByDuty = new ConcurrentSkipListMap<>();
     private volatile boolean isStalled;
+    private volatile boolean isDiskSlow;
     private volatile List<String> failedDuties = List.of();
 
     void addDuty(String name, BooleanSupplier check) {
@@ -32,6 +35,7 @@ final class ReplicaHealth {
         boolean isApplyStalled = applyDetector.detectStall(
                 division.getStateMachine().getLastAppliedTermIndex().getIndex(), log.getLastCommittedIndex());
         isStalled = isFlushStalled || isApplyStalled;
+        isDiskSlow = slowFlushDetector.detectSlowFlush(log.getFlushIndex(), log.getNextIndex() - 1);
         failedDuties = checksByDuty.entrySet().stream()
                 .filter(entry -> !entry.getValue().getAsBoolean())
                 .map(Map.Entry::getKey)
@@ -41,6 +45,11 @@ final class ReplicaHealth {
     /** Returns whether writing or applying entries makes no progress. */
     boolean isStalled() {
         return isStalled;
+    }
+
+    /** Returns whether the several writes of a vote would outlast an election. */
+    boolean isDiskSlow() {
+        return isDiskSlow;
     }
 
     List<String> getFailedDuties() {

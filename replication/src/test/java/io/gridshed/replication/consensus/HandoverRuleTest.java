@@ -3,6 +3,7 @@ package io.gridshed.replication.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,24 @@ class HandoverRuleTest {
     }
 
     @Test
+    void keepsTheLeaderUnlessAMajorityCanStoreAVoteInTime() {
+        MemberList.Builder voters = MemberList.newBuilder();
+        List.of("a", "b", "c")
+                .forEach(nodeId -> voters.addMembersBuilder().setNodeId(nodeId).setIsVoter(true));
+        ReplicaStatus withoutRoute =
+                createStatus("a", "north").toBuilder().addVoterSets(voters).build();
+        ReplicaStatus stalled =
+                withoutRoute.toBuilder().setIsStalled(true).setIsDiskSlow(true).build();
+        ReplicaStatus slow = createStatus("c").toBuilder().setIsDiskSlow(true).build();
+
+        assertThat(selectAfterDelay(stalled, createStatus("b"))).isEmpty();
+        assertThat(selectAfterDelay(stalled, createStatus("b"), slow)).isEmpty();
+        assertThat(selectAfterDelay(stalled, createStatus("b"), createStatus("c")))
+                .isPresent();
+        assertThat(selectAfterDelay(withoutRoute, slow, createStatus("b"))).contains("b");
+    }
+
+    @Test
     void ignoresVoterThatIsLessImpairedOnlyAtTimes() {
         for (int roundIndex = 0; roundIndex < 10; roundIndex++) {
             ReplicaStatus voter = roundIndex % 3 == 0 ? createStatus("b", "north") : createStatus("b");
@@ -65,6 +84,17 @@ class HandoverRuleTest {
         assertThat(detector.detectStall(9, 9)).isTrue();
         nowNanos += Duration.ofSeconds(5).toNanos();
         assertThat(detector.detectStall(9, 9)).isFalse();
+    }
+
+    @Test
+    void countsADiskAsSlowUntilItsNextPromptFlush() {
+        var detector = new SlowFlushDetector();
+        assertThat(detector.detectSlowFlush(5, 5)).isFalse();
+        assertThat(detector.detectSlowFlush(5, 6)).isFalse();
+        assertThat(detector.detectSlowFlush(5, 6)).isTrue();
+        assertThat(detector.detectSlowFlush(6, 6)).isTrue();
+        assertThat(detector.detectSlowFlush(6, 6)).isTrue();
+        assertThat(detector.detectSlowFlush(7, 8)).isFalse();
     }
 
     private Optional<String> selectAfterDelay(ReplicaStatus leader, ReplicaStatus... voters) {
