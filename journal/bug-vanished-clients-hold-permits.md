@@ -26,3 +26,6 @@
 when a write returns, and Linux wakes a writer only after a third of the send buffer, up to 4 MB, has drained. The check that runs each second now retries a delayed write, which the
 kernel accepts as soon as there is room. A small send buffer would have limited every download on a distant link, and more credit would have let a vanished reader hold
 its permit for minutes. `SlowClientTest.continuesAnExportWhoseClientReadsAFractionOfTheSendBuffer` shows it.
+
+A chunked body above 32 KiB also held 4 MiB of the budget until its response, so on a small heap two exemptions that waited for a region caused 429 for a third. It now returns
+the surplus once it is complete (`BodyBudgetTest.chargesACompleteChunkedBodyOnlyItsLength`).

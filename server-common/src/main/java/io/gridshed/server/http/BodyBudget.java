@@ -59,7 +59,11 @@ final class BodyBudget {
                             .formatted(budgetBytes, MAX_FREE_BYTES));
         }
         try {
-            return new Body(Bytes.concat(prefix, input.readAllBytes()), () -> freeBytes.release(reservedBytes));
+            byte[] bytes = Bytes.concat(prefix, input.readAllBytes());
+            // A chunked body has reserved the route's limit, and its handler can wait for a region.
+            int heldBytes = Math.min(bytes.length, reservedBytes);
+            freeBytes.release(reservedBytes - heldBytes);
+            return new Body(bytes, () -> freeBytes.release(heldBytes));
         } catch (IOException | RuntimeException e) {
             freeBytes.release(reservedBytes);
             throw e;

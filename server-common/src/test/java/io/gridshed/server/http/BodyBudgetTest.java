@@ -34,8 +34,23 @@ class BodyBudgetTest {
         assertThat(readBody(Permission.ADD_EXEMPTIONS, MAX_BYTES).bytes()).hasSize(MAX_BYTES);
     }
 
+    @Test
+    void chargesACompleteChunkedBodyOnlyItsLength() throws IOException {
+        for (int bodyCount = 0; bodyCount < 10; bodyCount++) {
+            readBody(Permission.ADD_EXEMPTIONS, 40_000, /* contentLength= */ -1);
+        }
+        readBody(Permission.ADD_EXEMPTIONS, 40_000, /* contentLength= */ -1).close();
+
+        assertThat(readBody(Permission.ADD_EXEMPTIONS, MAX_BYTES).bytes()).hasSize(MAX_BYTES);
+        assertThatThrownBy(() -> readBody(Permission.ADD_EXEMPTIONS, MAX_BYTES)).isInstanceOf(ProblemException.class);
+    }
+
     private BodyBudget.Body readBody(Permission permission, int length) throws IOException {
+        return readBody(permission, length, length);
+    }
+
+    private BodyBudget.Body readBody(Permission permission, int length, long contentLength) throws IOException {
         Route route = Route.defineRoute("POST", "/change", permission, "Change").respondWithJson(String.class, _ -> "");
-        return budget.readBody(route, new ByteArrayInputStream(new byte[length]), length);
+        return budget.readBody(route, new ByteArrayInputStream(new byte[length]), contentLength);
     }
 }
