@@ -1,5 +1,6 @@
 package io.gridshed.cli.operator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses a real center and real regions as an operator does. Each test has its own events and devices. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -347,6 +349,19 @@ class OperatorEndToEndTest {
         assertThat(cluster.runCli("audit verify --expected-hash 00").exitStatus())
                 .isEqualTo(1);
         cluster.runForJson("event cancel local");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A region does not record its refusals", withExceptions = AssertionError.class)
+    void refusesTheReplayOfACancelThatARegionHasRefused() throws IOException {
+        String cancel = "event cancel unknown-at-first --site north --idempotency-key refused-cancel";
+        checkState(cluster.runCli(cancel).exitStatus() != 0, "The cancel of an unknown event was accepted");
+        cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id unknown-at-first");
+
+        Output replay = cluster.runCli(cancel);
+
+        cluster.runForJson("event cancel unknown-at-first");
+        assertThat(replay.exitStatus()).as("%s", replay).isNotZero();
     }
 
     @Test
