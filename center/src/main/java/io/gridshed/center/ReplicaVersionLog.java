@@ -2,18 +2,16 @@ package io.gridshed.center;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.results.VersionLog;
-import io.gridshed.client.format.Mappers;
-import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Keeps the result versions in the center's log. */
@@ -45,6 +43,9 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
 
     @Override
     public Optional<String> findRequestedMethod(String eventId) {
+        // A long detail is truncated, and then is not valid JSON.
+        Pattern detailPrefix =
+                Pattern.compile(Pattern.quote("[" + new TextNode(eventId) + ",{\"method\":\"") + "([^\"]+)\"");
         int recordCount = replica.readCurrentState(state -> state.getAuditLog().countRecordsUpTo(Long.MAX_VALUE));
         return IntStream.iterate(recordCount, endIndex -> endIndex > 0, endIndex -> endIndex - AUDIT_BATCH_SIZE)
                 .mapToObj(endIndex -> replica.readState(state -> state.getAuditLog()
@@ -52,19 +53,10 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
                 .flatMap(records -> records.reversed().stream())
                 .filter(record -> record.getAction().equals(METHOD_CHANGE_ACTION)
                         && record.getRefusal().isEmpty())
-                .map(ReplicaVersionLog::parseArguments)
-                .filter(arguments -> arguments.path(0).asText().equals(eventId))
-                .map(arguments -> arguments.path(1).path("method").asText())
+                .map(record -> detailPrefix.matcher(record.getDetail()))
+                .filter(Matcher::lookingAt)
+                .map(matcher -> matcher.group(1))
                 .findFirst();
-    }
-
-    /** The limits of an event's identifier and of a reason keep this detail from being truncated. */
-    private static JsonNode parseArguments(AuditRecord record) {
-        try {
-            return Mappers.JSON.readTree(record.getDetail());
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override

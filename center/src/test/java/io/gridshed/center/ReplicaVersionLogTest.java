@@ -1,19 +1,26 @@
 package io.gridshed.center;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.results.VersionLog;
+import io.gridshed.center.service.AuditService;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.SystemTimeSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ReplicaVersionLogTest {
@@ -34,6 +41,35 @@ class ReplicaVersionLogTest {
         assertThat(log.findRequestedMethod("E1")).contains("control_group");
         assertThat(log.findRequestedMethod("E10")).contains("pjm_4_of_5");
         assertThat(log.findRequestedMethod("E2")).isEmpty();
+    }
+
+    @Test
+    void findsTheMethodDespiteTruncatedDetails() {
+        requestChange("key-a", "E1", "average_10", Optional::empty);
+        requestChange("key-b", "x".repeat(2100), "control_group", Optional::empty);
+
+        assertThat(new ReplicaVersionLog(replica).findRequestedMethod("E1")).contains("average_10");
+    }
+
+    @Test
+    void ignoresARefusedChangeAndRefusesItsReplay() {
+        Refusal refusal = RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, "region=north failed");
+        requestChange("key-a", "E1", "control_group", Optional::empty);
+
+        assertThatThrownBy(() -> requestChange("key-b", "E1", "average_10", () -> Optional.of(refusal)))
+                .hasMessageContaining("region=north failed");
+        assertThatThrownBy(() -> requestChange("key-b", "E1", "average_10", Optional::empty))
+                .hasMessageContaining("region=north failed");
+        assertThat(new ReplicaVersionLog(replica).findRequestedMethod("E1")).contains("control_group");
+    }
+
+    private void requestChange(String key, String eventId, String method, Supplier<Optional<Refusal>> findRefusal) {
+        new AuditService(replica)
+                .recordRequest(
+                        new Caller("operator", key),
+                        VersionLog.METHOD_CHANGE_ACTION,
+                        List.of(eventId, new MethodChangeRequest(method, "Tariff", true)),
+                        findRefusal);
     }
 
     private void recordChange(String eventId, String method) {

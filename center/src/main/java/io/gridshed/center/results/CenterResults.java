@@ -24,6 +24,7 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.RegionResultsClient;
 import io.gridshed.server.results.RegionalResultRoutes;
 import io.gridshed.server.results.VersionRequests;
+import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.task.TaskRunner;
 import java.io.IOException;
 import java.time.Duration;
@@ -166,8 +167,13 @@ public final class CenterResults implements AutoCloseable {
                                     + " would adjust its payments. Compare the method's view with the settlement, then confirm the change (--confirm, or confirm=true).")
                             .formatted(body.method(), eventId));
         }
-        audit.recordRequest(Caller.fromRequest(request), VersionLog.METHOD_CHANGE_ACTION, List.of(eventId, body));
-        return collector.changeMethod(VersionRequests.createMethodChange(body, eventId, request.getPrincipal()));
+        VersionRequest change = VersionRequests.createMethodChange(body, eventId, request.getPrincipal());
+        audit.recordRequest(
+                Caller.fromRequest(request),
+                VersionLog.METHOD_CHANGE_ACTION,
+                List.of(eventId, body),
+                () -> collector.findMethodRefusal(change));
+        return collector.changeMethod(change);
     }
 
     private void collectVersions() {

@@ -5,9 +5,11 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.results.ResultResponses;
+import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.EventManifest.RegionReference;
 import io.gridshed.core.results.PublishedManifest;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -108,23 +111,25 @@ final class VersionCollector {
                 views);
     }
 
-    /**
-     * Changes no region's method unless each region that knows the event has just computed it, and the audit log has no later
-     * change to another method. Thread-safe.
-     */
-    ResultVersion changeMethod(VersionRequest request) {
-        if (isSuperseded(request)) {
-            return findEarlierOutcome(request);
+    /** Refuses a change of method unless each region that knows the event has just computed it. Thread-safe. */
+    Optional<Refusal> findMethodRefusal(VersionRequest request) {
+        versions.log().awaitBarrier();
+        if (versions.log().findRegions(request.getEventId()).isEmpty()) {
+            return Optional.of(RequestRunner.createRefusal(
+                    Refusal.Reason.REASON_NOT_FOUND, "event_id=" + request.getEventId() + " does not exist"));
         }
         Queue<Status> failures = new ConcurrentLinkedQueue<>();
         computeRegionalViews(request.getEventId(), request.getMethod(), failures);
         failures.removeIf(status -> status.getCode() == Status.Code.NOT_FOUND);
-        if (!failures.isEmpty()) {
-            throw ProblemType.REFUSED.createException(
-                    "The method is unchanged, because a region cannot compute it: " + describeFailures(failures));
-        }
-        // The views may have taken minutes, in which another attempt of this request and a later change can have
-        // finished.
+        return failures.isEmpty()
+                ? Optional.empty()
+                : Optional.of(RequestRunner.createRefusal(
+                        Refusal.Reason.REASON_CONFLICT,
+                        "The method is unchanged, because a region cannot compute it: " + describeFailures(failures)));
+    }
+
+    /** Applies a change that the audit log has accepted, unless it has accepted a later one to another method. Thread-safe. */
+    ResultVersion changeMethod(VersionRequest request) {
         if (isSuperseded(request)) {
             return findEarlierOutcome(request);
         }

@@ -21,7 +21,7 @@ public interface VersionLog {
     /** Returns the lowest number that a new version of an accepted event may have. A restore raises it. */
     int getMinVersion(String eventId);
 
-    /** Returns the method of the event's newest change in the audit log. */
+    /** Returns the method of the event's newest accepted change in the audit log. */
     Optional<String> findRequestedMethod(String eventId);
 
     /** Returns the regions of an accepted event. */

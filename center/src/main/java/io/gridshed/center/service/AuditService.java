@@ -13,6 +13,7 @@ import io.gridshed.client.operator.AuditEntry;
 import io.gridshed.core.center.AuditLog;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.AuditRecord;
+import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.http.SearchText;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads the audit log, and records actions whose state is kept elsewhere. */
@@ -29,7 +31,7 @@ public final class AuditService {
 
     private final CenterReplica replica;
 
-    AuditService(CenterReplica replica) {
+    public AuditService(CenterReplica replica) {
         this.replica = replica;
     }
 
@@ -39,17 +41,17 @@ public final class AuditService {
     }
 
     /** Implements {@link RequestAuditor}. The identifier covers the content, so that a reused key cannot hide an action. */
-    public void recordRequest(Caller caller, String action, Object arguments) {
+    public void recordRequest(Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal) {
         String content = Mappers.JSON
                 .valueToTree(List.of(caller.principal(), action, arguments))
                 .toString();
         String requestId = caller.requestId() + "/" + Hashing.sha256().hashString(content, UTF_8);
         new RequestRunner(replica)
                 .commitRequest(
-                        new Caller(caller.principal(), requestId, caller.tokenId()),
-                        action,
-                        arguments,
-                        request -> request.setIsRepeatable(true));
+                        new Caller(caller.principal(), requestId, caller.tokenId()), action, arguments, request -> {
+                            request.setIsRepeatable(true);
+                            findRefusal.get().ifPresent(request::setRefusal);
+                        });
     }
 
     /** The cursor is the sequence of the last record that was read, which a restore may have lost. */

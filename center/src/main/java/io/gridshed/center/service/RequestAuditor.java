@@ -1,5 +1,9 @@
 package io.gridshed.center.service;
 
+import io.gridshed.core.center.proto.Refusal;
+import java.util.Optional;
+import java.util.function.Supplier;
+
 /** Commits an audit entry for a request that a client may repeat, or throws. */
 @FunctionalInterface
 public interface RequestAuditor {
@@ -7,6 +11,12 @@ public interface RequestAuditor {
      * Adds no entry if one with the same caller, action and arguments exists.
      *
      * @param arguments a JSON-serializable value
+     * @param findRefusal is not called for a repetition. Its refusal is recorded in the entry, and thrown for the request and each repetition.
      */
-    void recordRequest(Caller caller, String action, Object arguments);
+    void recordRequest(Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal);
+
+    /** Records a request that has no precondition. */
+    default void recordRequest(Caller caller, String action, Object arguments) {
+        recordRequest(caller, action, arguments, Optional::empty);
+    }
 }

@@ -12,6 +12,7 @@ import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.http.Page;
+import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
@@ -191,10 +192,14 @@ final class ResultCluster implements AutoCloseable {
                 context,
                 new MemoryVersionLog(chains, regionNames, requestedMethods, () -> afterMethodLookup.run()),
                 chains,
-                (caller, action, arguments) -> {
-                    if (!requestIds.add(caller.requestId())) {
+                (caller, action, arguments, findRefusal) -> {
+                    if (requestIds.contains(caller.requestId())) {
                         return;
                     }
+                    findRefusal.get().ifPresent(refusal -> {
+                        throw ProblemType.REFUSED.createException(refusal.getDetail());
+                    });
+                    requestIds.add(caller.requestId());
                     auditEntries.add(action + " " + arguments);
                     if (arguments instanceof List<?> values && values.getLast() instanceof MethodChangeRequest change) {
                         requestedMethods.put(values.getFirst().toString(), change.method());
