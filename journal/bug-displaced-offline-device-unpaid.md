@@ -13,9 +13,20 @@ releases up to that number. Both events read the same first value, so they agree
 a device returns and receives the release. Now an interval that no event commanded, and whose reading reports a curtailment or has no status, belongs to an event whose
 lease may still have run. We rejected deciding by the energy, which would select low readings and overpay.
 
-**Cost.** A further read of the event's intervals for devices that events share. If a device sends no status and the second event is shorter than a lease, up to 15 minutes
-of its rebound count against the first event.
+That fix caused two regressions, which an independent test of payments found:
+
+- An event that was cancelled kept the intervals of its offline devices as its rebound, which nobody pays, although the next event commanded them: 10 Wh were paid for 50.
+  The model checked only the window of the event that a device obeyed. Now a window precedes a ramp, and a ramp a rebound, and the model requires that an interval
+  which an event commanded in its window counts in some window.
+- We had accepted that every reading without a status might be a curtailment. That charged a short emergency's rebound to the event that it displaced, for all such
+  devices, online or not: -263 Wh for 675. Now the lease counts only if one entry of the readings log holds the readings from the release on, and not those from before the lease.
+  An online device uploads each interval by itself, and an import reaches further back. This evidence does not depend on the energy.
+  Requiring a reading of the release's own interval failed the original case, whose devices had just booted and had none.
+
+**Cost.** A further read of the event's intervals, and of a lease before them, for devices that events share.
 
 **What remains.** A device that is moved while it is offline also keeps obeying for the rest of its lease. Those intervals belong to its new region, where no event commanded it.
+Without a status, the upload is only a hint. A device that uploads several intervals at a time, or an import that starts within the lease, can still be taken for offline,
+and a backlog that is split over several uploads is credited only up to the end of the one that holds the release.
 
-**Tests.** `ResultParticipantsTest`, and the simulation's check that a curtailed interval counts for some event.
+**Tests.** `ResultParticipantsTest`, and the simulation's checks that a curtailed or commanded interval counts for some event.

@@ -19,6 +19,7 @@ public final class ReadingBlock {
     private final int[] energyWattHours;
     private final char[] curtailedSeconds;
     private final long[] appliedIndexes;
+    private final long[] readingsIndexes;
     private final byte[] flags;
     private final byte[] missingFlags;
 
@@ -36,6 +37,7 @@ public final class ReadingBlock {
         energyWattHours = new int[cellCount];
         curtailedSeconds = new char[cellCount];
         appliedIndexes = new long[query.includesAppliedIndexes() ? cellCount : 0];
+        readingsIndexes = new long[appliedIndexes.length];
         flags = new byte[cellCount];
         missingFlags = new byte[intervalCount];
     }
@@ -71,13 +73,19 @@ public final class ReadingBlock {
         return appliedIndexes[getCell(deviceIndex, intervalOffset)];
     }
 
-    /** Records the applied index of {@code count} readings that are about to be added. That of the first value counts. */
-    public void recordAppliedIndex(int deviceIndex, int intervalOffset, int count, long appliedIndex) {
+    /** Returns the index of the readings log entry that stored the first value, or 0. The query must include applied indexes. */
+    public long getReadingsIndex(int deviceIndex, int intervalOffset) {
+        return readingsIndexes[getCell(deviceIndex, intervalOffset)];
+    }
+
+    /** Records the indexes of {@code count} readings that are about to be added. Those of the first value count. */
+    public void recordIndexes(int deviceIndex, int intervalOffset, int count, long appliedIndex, long readingsIndex) {
         if (query.includesAppliedIndexes() && query.containsDevice(deviceIndex)) {
             int firstCell = getCell(deviceIndex, intervalOffset);
             for (int cell = firstCell; cell < firstCell + count; cell++) {
                 if (flags[cell] == 0) {
                     appliedIndexes[cell] = appliedIndex;
+                    readingsIndexes[cell] = readingsIndex;
                 }
             }
         }

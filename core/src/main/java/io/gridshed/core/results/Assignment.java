@@ -13,7 +13,7 @@ import io.gridshed.core.region.ControlTiming;
  */
 record Assignment(
         int eventIndex, long logIndex, long beginMillis, long endMillis, long restoreMillis, long releaseLogIndex) {
-    private static final long MAX_LEASE_MILLIS =
+    static final long MAX_LEASE_MILLIS =
             ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
     Assignment(int eventIndex, long logIndex, long beginMillis, long restoreMillis) {

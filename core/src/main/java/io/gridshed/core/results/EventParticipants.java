@@ -152,7 +152,10 @@ public final class EventParticipants {
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
         ListMultimap<Integer, Assignment> assignments = ownership.listAssignments(firstIndex);
-        var statuses = new ReadingStatuses(appliedIndexLoader, parameters.computeMeasuredRange());
+        var statuses = new ReadingStatuses(
+                appliedIndexLoader,
+                ownership.computeStatusRange(),
+                parameters.computeMeasuredRange().start());
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,6 +32,8 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * <p>Only the commands that the device had received count, so an offline device stays with the event that it obeys. Its reading
  * of the interval tells which those are. The first value of a reading never changes, and without one nothing is credited.
+ * The commands as they were given decide if they put the interval into a period of higher precedence: an event's unsettled ramps and
+ * rebound take no interval from another's window.
  *
  * <p>A control that a concurrent event curtails leaves the control group for good, because it rebounds afterwards. One
  * of an event that had finished before the survey is left out only while it was commanded: such devices were divided
@@ -37,6 +41,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class IntervalOwnership {
     private static final int OWN_EVENT_INDEX = 0;
+
+    /** A device that is online in an interval has uploaded the reading of this many intervals earlier. */
+    private static final int UPLOAD_LAG_INTERVAL_COUNT = 2;
 
     /** The values of {@link io.gridshed.core.verification.Participant}'s fields of the same names. */
     record Shares(List<IntervalRange> excludedIntervals, int handoverSeconds) {}
@@ -47,8 +54,27 @@ final class IntervalOwnership {
      */
     record Member(String deviceId, int deviceIndex, boolean isTreated, long surveyMillis, int firstOffset) {}
 
+    /** The periods of an event, in ascending precedence. Only the window is settled. */
+    private enum Period {
+        REBOUND,
+        RAMP,
+        WINDOW
+    }
+
     /** @param measured the offsets from the event's ramp-in to the end of its rebound period */
-    private record EventExtent(RegionEvent event, IntervalRange measured, EventAssignments assignments) {}
+    private record EventExtent(
+            RegionEvent event,
+            IntervalRange measured,
+            IntervalRange window,
+            int reboundStart,
+            EventAssignments assignments) {
+        Period findPeriod(int offset) {
+            if (window.countIntervalsWithin(offset, offset + 1) > 0) {
+                return Period.WINDOW;
+            }
+            return offset < reboundStart ? Period.RAMP : Period.REBOUND;
+        }
+    }
 
     /** Intervals of an adjustment period, outside the measured ones, in which another event commanded {@code devices}. */
     private record AdjustmentOverlap(RoaringBitmap devices, IntervalRange intervals) {}
@@ -66,7 +92,11 @@ final class IntervalOwnership {
         this.parameters = parameters;
         measured = parameters.computeMeasuredRange();
         extents.add(new EventExtent(
-                event, measured, new EventAssignments(event, participants, computeStartMillis(measured.start()))));
+                event,
+                measured,
+                new IntervalRange(0, parameters.countWindowIntervals()),
+                measured.end() - parameters.countReboundIntervals(),
+                new EventAssignments(event, participants, computeStartMillis(measured.start()))));
         for (RegionEvent other : otherEvents) {
             EventWindow window = EventWindow.computeWindow(other, parameters.intervalSeconds());
             addAdjustmentOverlaps(other, window);
@@ -76,7 +106,11 @@ final class IntervalOwnership {
             if (range.countIntervalsWithin(measured.start(), measured.end()) > 0
                     && RoaringBitmap.intersects(participants, other.selectedDevices())) {
                 extents.add(new EventExtent(
-                        other, range, new EventAssignments(other, participants, window.rampInStartMillis())));
+                        other,
+                        range,
+                        new IntervalRange(computeOffset(window.startMillis()), computeOffset(window.endMillis())),
+                        computeOffset(window.rampOutEndMillis()),
+                        new EventAssignments(other, participants, window.rampInStartMillis())));
             }
         }
     }
@@ -123,6 +157,14 @@ final class IntervalOwnership {
         return bySlot;
     }
 
+    /** Returns the intervals whose statuses {@link #divideIntervals} reads. */
+    IntervalRange computeStatusRange() {
+        return new IntervalRange(
+                computeOffset(computeStartMillis(measured.start()) - Assignment.MAX_LEASE_MILLIS)
+                        - UPLOAD_LAG_INTERVAL_COUNT,
+                measured.end());
+    }
+
     Shares divideIntervals(Member member, List<Assignment> assignments, ReadingStatuses statuses) {
         Shares shares = divideMeasuredIntervals(member, assignments, statuses);
         return adjustmentOverlaps.isEmpty()
@@ -153,7 +195,7 @@ final class IntervalOwnership {
         }
         for (int end : boundaries.subSet(start, false, measured.end(), true)) {
             List<Assignment> received =
-                    member.isTreated ? listReceived(member, assignments, statuses, start) : assignments;
+                    member.isTreated ? selectAssignments(member, assignments, statuses, start) : assignments;
             boolean isExcluded = member.isTreated
                     ? findOwner(member, received, start) != OWN_EVENT_INDEX
                     : isContaminated(member, assignments, start);
@@ -174,12 +216,17 @@ final class IntervalOwnership {
     private NavigableSet<Integer> listBoundaries(List<Assignment> assignments) {
         NavigableSet<Integer> boundaries = new TreeSet<>(List.of(measured.end()));
         for (Assignment assignment : assignments) {
-            IntervalRange extent = extents.get(assignment.eventIndex()).measured;
+            EventExtent extent = extents.get(assignment.eventIndex());
             int begin = computeOffset(assignment.beginMillis());
             int end = computeOffset(assignment.endMillis());
             int restore = computeOffset(assignment.restoreMillis());
-            boundaries.addAll(
-                    List.of(extent.start(), begin, begin + 1, end, end + 1, restore, restore + 1, extent.end()));
+            boundaries.addAll(List.of(begin, begin + 1, end, end + 1, restore, restore + 1));
+            boundaries.addAll(List.of(
+                    extent.measured.start(),
+                    extent.window.start(),
+                    extent.window.end(),
+                    extent.reboundStart,
+                    extent.measured.end()));
         }
         return boundaries;
     }
@@ -188,15 +235,15 @@ final class IntervalOwnership {
     private void addReceiptBoundaries(
             Member member, List<Assignment> assignments, ReadingStatuses statuses, NavigableSet<Integer> boundaries) {
         int previousCount = 0;
-        boolean previousMayHaveCurtailed = false;
+        Optional<Assignment> previousLease = Optional.empty();
         for (int offset = measured.start(); offset < measured.end(); offset++) {
             int count = countReceivedChanges(assignments, statuses.getAppliedIndex(member.deviceIndex, offset));
-            boolean mayHaveCurtailed = statuses.mayHaveCurtailed(member.deviceIndex, offset);
-            if (count != previousCount || mayHaveCurtailed != previousMayHaveCurtailed) {
+            Optional<Assignment> lease = findObeyedLease(member, assignments, statuses, offset);
+            if (count != previousCount || !lease.equals(previousLease)) {
                 boundaries.add(offset);
             }
             previousCount = count;
-            previousMayHaveCurtailed = mayHaveCurtailed;
+            previousLease = lease;
         }
     }
 
@@ -209,6 +256,15 @@ final class IntervalOwnership {
         return count;
     }
 
+    /** Returns the result of {@link #listReceived}, or {@code assignments} if their owner's period has a higher precedence. */
+    private List<Assignment> selectAssignments(
+            Member member, List<Assignment> assignments, ReadingStatuses statuses, int offset) {
+        List<Assignment> received = listReceived(member, assignments, statuses, offset);
+        Period receivedPeriod = extents.get(findOwner(member, received, offset)).findPeriod(offset);
+        Period givenPeriod = extents.get(findOwner(member, assignments, offset)).findPeriod(offset);
+        return givenPeriod.compareTo(receivedPeriod) > 0 ? assignments : received;
+    }
+
     /** Returns the assignments as the device knew them in an interval, or all of them if no measured event had curtailed it. */
     private List<Assignment> listReceived(
             Member member, List<Assignment> assignments, ReadingStatuses statuses, int offset) {
@@ -219,15 +275,10 @@ final class IntervalOwnership {
                 .filter(assignment -> assignment.logIndex() <= appliedIndex)
                 .map(assignment -> assignment.limitToIndex(appliedIndex))
                 .toList();
-        if (statuses.mayHaveCurtailed(member.deviceIndex, offset)
-                && received.stream()
-                        .allMatch(assignment -> assignment.countCurtailedMillis(fromMillis, toMillis) == 0)) {
-            // No command explains the curtailment, so it is that of a lease whose release had not reached the device.
-            for (Assignment assignment : received.reversed()) {
-                Assignment unreleased = assignment.limitToIndex(assignment.logIndex());
-                if (unreleased.countCurtailedMillis(fromMillis, toMillis) > 0) {
-                    return List.of(unreleased);
-                }
+        if (received.stream().allMatch(assignment -> assignment.countCurtailedMillis(fromMillis, toMillis) == 0)) {
+            Optional<Assignment> lease = findObeyedLease(member, assignments, statuses, offset);
+            if (lease.isPresent()) {
+                return List.of(lease.get());
             }
         }
         boolean hasOwner = received.stream()
@@ -235,6 +286,44 @@ final class IntervalOwnership {
                         && assignment.beginMillis() < toMillis
                         && isMeasured(assignment, offset));
         return hasOwner ? received : assignments;
+    }
+
+    /** Returns the newest received assignment, without its release, that the device may have obeyed in an interval. */
+    private Optional<Assignment> findObeyedLease(
+            Member member, List<Assignment> assignments, ReadingStatuses statuses, int offset) {
+        long appliedIndex = statuses.getAppliedIndex(member.deviceIndex, offset);
+        boolean reportsCurtailment = statuses.reportsCurtailment(member.deviceIndex, offset);
+        if (!reportsCurtailment && appliedIndex != Long.MAX_VALUE) {
+            return Optional.empty();
+        }
+        long fromMillis = computeStartMillis(offset);
+        long toMillis = computeStartMillis(offset + 1);
+        for (Assignment assignment : assignments.reversed()) {
+            Assignment unreleased = assignment.limitToIndex(assignment.logIndex());
+            if (assignment.logIndex() <= appliedIndex
+                    && unreleased.countCurtailedMillis(fromMillis, toMillis) > 0
+                    && (reportsCurtailment || wasOfflineSinceRelease(member, assignment, statuses, offset))) {
+                return Optional.of(unreleased);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Returns whether one upload holds all stored readings from the release to {@code offset}, and starts after the contact that gave
+     * the device its lease. An import or a periodic upload that reaches further back is no evidence of an outage.
+     */
+    private boolean wasOfflineSinceRelease(Member member, Assignment assignment, ReadingStatuses statuses, int offset) {
+        long contactMillis = Math.max(
+                Math.min(assignment.beginMillis(), assignment.endMillis()),
+                computeStartMillis(offset) - Assignment.MAX_LEASE_MILLIS);
+        int uploadedOffset = computeOffset(contactMillis) - UPLOAD_LAG_INTERVAL_COUNT;
+        long readingsIndex = statuses.getReadingsIndex(member.deviceIndex, offset);
+        return readingsIndex != 0
+                && readingsIndex != statuses.getReadingsIndex(member.deviceIndex, uploadedOffset)
+                && IntStream.range(computeOffset(assignment.endMillis()), offset)
+                        .mapToLong(earlier -> statuses.getReadingsIndex(member.deviceIndex, earlier))
+                        .allMatch(earlierIndex -> earlierIndex == 0 || earlierIndex == readingsIndex);
     }
 
     private boolean isMeasured(Assignment assignment, int offset) {

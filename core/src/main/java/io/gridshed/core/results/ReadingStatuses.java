@@ -1,6 +1,7 @@
 package io.gridshed.core.results;
 
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.ReadingLoader;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,17 @@ final class ReadingStatuses {
     private static final int SLICE_DEVICE_COUNT = 256;
 
     private final ReadingLoader loader;
-    private final IntervalRange intervals;
+    private final int measuredStart;
+    private IntervalRange intervals;
     private int sliceStartIndex = -1;
     private @Nullable ReadingBlock block;
 
-    /** @param loader returns blocks that include applied indexes */
-    ReadingStatuses(ReadingLoader loader, IntervalRange intervals) {
+    /**
+     * @param loader returns blocks that include applied indexes
+     * @param measuredStart results do not pin the readings of {@code intervals} before this offset. Once expired, they count as missing.
+     */
+    ReadingStatuses(ReadingLoader loader, IntervalRange intervals, int measuredStart) {
+        this.measuredStart = measuredStart;
         this.loader = loader;
         this.intervals = intervals;
     }
@@ -28,21 +34,29 @@ final class ReadingStatuses {
         return appliedIndex == 0 ? Long.MAX_VALUE : appliedIndex;
     }
 
-    /** Returns whether the interval has a reading that reports a curtailment, or that has no status. */
-    boolean mayHaveCurtailed(int deviceIndex, int intervalOffset) {
+    boolean reportsCurtailment(int deviceIndex, int intervalOffset) {
         ReadingBlock slice = loadSlice(deviceIndex);
-        int column = intervalOffset - intervals.start();
-        return slice != null
-                && slice.getFlags(deviceIndex, column) != 0
-                && (slice.getCurtailedSeconds(deviceIndex, column) > 0
-                        || slice.getAppliedIndex(deviceIndex, column) == 0);
+        return slice != null && slice.getCurtailedSeconds(deviceIndex, intervalOffset - intervals.start()) > 0;
+    }
+
+    /** Returns the index of the log entry that stored a reading, or 0 if the reading is missing. */
+    long getReadingsIndex(int deviceIndex, int intervalOffset) {
+        ReadingBlock slice = loadSlice(deviceIndex);
+        return slice == null || intervalOffset < intervals.start()
+                ? 0
+                : slice.getReadingsIndex(deviceIndex, intervalOffset - intervals.start());
     }
 
     private @Nullable ReadingBlock loadSlice(int deviceIndex) {
         int startIndex = deviceIndex / SLICE_DEVICE_COUNT * SLICE_DEVICE_COUNT;
         if (startIndex != sliceStartIndex) {
             sliceStartIndex = startIndex;
-            block = loader.loadReadings(startIndex, startIndex + SLICE_DEVICE_COUNT, intervals);
+            try {
+                block = loader.loadReadings(startIndex, startIndex + SLICE_DEVICE_COUNT, intervals);
+            } catch (ReadingsExpiredException _) {
+                intervals = new IntervalRange(measuredStart, intervals.end());
+                block = loader.loadReadings(startIndex, startIndex + SLICE_DEVICE_COUNT, intervals);
+            }
         }
         return block;
     }

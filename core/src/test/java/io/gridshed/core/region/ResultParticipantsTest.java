@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.results.EventParticipants;
@@ -22,15 +23,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
 class ResultParticipantsTest {
-    private record Status(long appliedIndex, int curtailedSeconds) {}
+    private record Status(long appliedIndex, int curtailedSeconds, long readingsIndex) {}
 
     private final RegionFixture region = RegionFixture.createRegion(1, 4);
     private final Map<Integer, Status> statusByMinute = new HashMap<>();
+    private int retainedFromMinute = Integer.MIN_VALUE;
 
     @Test
     void keepsTheFinishTimeThroughALaterCancel() {
@@ -86,7 +90,8 @@ class ResultParticipantsTest {
         startEvent(createTimedSpec("A", 0, 30));
         region.advanceTo(toMillis(3));
         startEvent(createTimedSpec("B", 3, 5).setPriority(9));
-        reportStatus(0, 30, 0, 0);
+        reportStatus(0, 2, 0, 0);
+        reportStatus(2, 30, 0, 0);
 
         assertThat(listCreditedMinutes("A"))
                 .isEqualTo(IntStream.range(0, 18)
@@ -94,6 +99,41 @@ class ResultParticipantsTest {
                         .boxed()
                         .toList());
         assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    @Test
+    void followsTheCommandsOfAnOnlineDeviceWithoutStatus() {
+        displaceFromMinute3To5();
+        IntStream.range(0, 10).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    @Test
+    void followsTheCommandsOfADeviceWithImportedReadings() {
+        displaceFromMinute3To5();
+        reportStatus(-60, 60, 0, 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+    }
+
+    @Test
+    void creditsABacklogWithoutStatusAfterTheReadingsBeforeTheEventHaveExpired() {
+        displaceFromMinute3To5();
+        reportStatus(0, 8, 0, 0);
+        retainedFromMinute = 0;
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
+    }
+
+    @Test
+    void creditsABacklogWithoutStatusThatLacksTheReadingOfTheRelease() {
+        displaceFromMinute3To5();
+        reportStatus(4, 8, 0, 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
     }
 
     @Test
@@ -136,6 +176,35 @@ class ResultParticipantsTest {
         reportStatus(4, 10, getAssignmentIndex("A"), 60);
 
         assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6, 7, 8, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void creditsTheCommandingEventWhileAnOfflineDeviceObeysACancelledOne(int cancelRampMinutes) {
+        startEvent(createTimedSpec("A", 0, 60));
+        region.advanceTo(toMillis(3));
+        region.deliverEvent(createTimedSpec("A", 0, 60)
+                .setRevision(2)
+                .setIsCancelled(true)
+                .setCancelRampMillis(cancelRampMinutes * 60_000L));
+        region.advanceTo(toMillis(4));
+        startEvent(createTimedSpec("B", 4, 8).setPriority(9));
+        reportStatus(0, 10, getAssignmentIndex("A"), 60);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(4, 5, 6, 7);
+        assertThat(getParticipant("A").excludedIntervals()).anyMatch(range -> range.countIntervalsWithin(4, 8) == 4);
+    }
+
+    @Test
+    void creditsTheDisplacingEventFromTheEndOfTheEventThatAnOfflineDeviceObeys() {
+        startEvent(createTimedSpec("A", 0, 6));
+        region.advanceTo(toMillis(3));
+        startEvent(createTimedSpec("B", 3, 10).setPriority(9));
+        reportStatus(0, 10, getAssignmentIndex("A"), 60);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5);
+        assertThat(listCreditedMinutes("B")).containsExactly(6, 7, 8, 9);
     }
 
     @Test
@@ -188,9 +257,10 @@ class ResultParticipantsTest {
         return region.getEvent(eventId).changes().getFirst().logIndex();
     }
 
+    /** Stores the readings in one log entry. */
     private void reportStatus(int startMinute, int endMinute, long appliedIndex, int curtailedSeconds) {
-        IntStream.range(startMinute, endMinute)
-                .forEach(minute -> statusByMinute.put(minute, new Status(appliedIndex, curtailedSeconds)));
+        var status = new Status(appliedIndex, curtailedSeconds, statusByMinute.size() + 1);
+        IntStream.range(startMinute, endMinute).forEach(minute -> statusByMinute.put(minute, status));
     }
 
     private Participant getParticipant(String eventId) {
@@ -236,12 +306,15 @@ class ResultParticipantsTest {
 
     private ReadingLoader createLoader(int windowStartMinute) {
         return (firstIndex, endIndex, intervals) -> {
+            if (windowStartMinute + intervals.start() < retainedFromMinute) {
+                throw new ReadingsExpiredException("intervals=" + intervals + " have expired");
+            }
             var query = new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L);
             var block = new ReadingBlock(query.withAppliedIndexes(), 60);
             for (int column = 0; column < intervals.countIntervals(); column++) {
                 Status status = statusByMinute.get(windowStartMinute + intervals.start() + column);
                 if (status != null) {
-                    block.recordAppliedIndex(0, column, 1, status.appliedIndex());
+                    block.recordIndexes(0, column, 1, status.appliedIndex(), status.readingsIndex());
                     block.addReading(0, column, 0, status.curtailedSeconds(), /* isImpossible= */ false);
                 }
             }

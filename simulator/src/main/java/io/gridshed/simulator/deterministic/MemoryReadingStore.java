@@ -70,7 +70,7 @@ final class MemoryReadingStore implements ReadingStore {
                         }
                         observer.countCaseIf(
                                 block.getFlags(deviceIndex, intervalOffset) != 0, Coverage.READING_LOGGED_AGAIN);
-                        block.recordAppliedIndex(deviceIndex, intervalOffset, 1, cursor.getIndex());
+                        block.recordIndexes(deviceIndex, intervalOffset, 1, cursor.getIndex(), batch.logIndex());
                         block.addReading(
                                 deviceIndex,
                                 intervalOffset,

@@ -247,7 +247,7 @@ public final class SegmentStore implements ReadingStore {
         int blockOffset = (int) (startInterval - firstInterval);
         int runOffset = (int) (startInterval - run.firstInterval);
         int count = (int) (endInterval - startInterval);
-        block.recordAppliedIndex(run.deviceIndex, blockOffset, count, run.appliedIndex);
+        block.recordIndexes(run.deviceIndex, blockOffset, count, run.appliedIndex, run.logIndex);
         if (run.kind == ReadingRun.KIND_PLAUSIBLE) {
             block.addReadings(
                     run.deviceIndex, blockOffset, run.energyWattHours, runOffset, count, run.curtailedSeconds);

@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic.model;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.results.PublishedManifest;
@@ -10,6 +11,7 @@ import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.simulator.check.Promise;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,8 +27,19 @@ public final class ResultModel {
 
     private record Version(Chain chain, int number) {}
 
-    /** The intervals of the treated devices: those in the window and its ramps, and those of them that count for the event. */
-    private record Content(Set<ReadingModel.Key> windowKeys, Set<ReadingModel.Key> creditedKeys) {}
+    /**
+     * The intervals of the treated devices.
+     *
+     * @param windowKeys those in the window and its ramps
+     * @param creditedKeys those of {@code windowKeys} that count for the event
+     * @param paidKeys those of {@code creditedKeys} that are not in a ramp
+     * @param commandedKeys those in the window in which the event commanded the device throughout
+     */
+    private record Content(
+            Set<ReadingModel.Key> windowKeys,
+            Set<ReadingModel.Key> creditedKeys,
+            Set<ReadingModel.Key> paidKeys,
+            Set<ReadingModel.Key> commandedKeys) {}
 
     private final ReadingModel readings;
     private final ModelReport report;
@@ -81,7 +94,7 @@ public final class ResultModel {
     public void checkRows(
             RegionalManifest manifest, ResultResponses.Evidence evidence, long requestedMicros, long nowMicros) {
         Version version = identifyVersion(manifest);
-        var content = new Content(new LinkedHashSet<>(), new LinkedHashSet<>());
+        var content = new Content(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>());
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
@@ -95,12 +108,21 @@ public final class ResultModel {
                     offset++) {
                 var key = new ReadingModel.Key(device.deviceId(), startMillis + offset * intervalMillis);
                 content.windowKeys().add(key);
+                // The window is rounded outward, so its first and last intervals can be partly outside the event.
+                if (offset > 0
+                        && offset < intervalCount - 1
+                        && isAssignedThroughout(device, key.startMillis(), key.startMillis() + intervalMillis)) {
+                    content.commandedKeys().add(key);
+                }
                 if (isExcluded(device, offset)) {
                     continue;
                 }
                 int inputIndex = Ints.indexOf(inputs.intervalOffsets(), offset);
                 if (inputIndex >= 0) {
                     content.creditedKeys().add(key);
+                    if (offset >= 0 && offset < intervalCount) {
+                        content.paidKeys().add(key);
+                    }
                     int wattHours = inputs.energyWh()[inputIndex];
                     report.checkCase(
                             Promise.P7,
@@ -147,6 +169,34 @@ public final class ResultModel {
                 }
             }
         });
+        settled.forEach((version, content) -> {
+            for (ReadingModel.Key key : content.commandedKeys()) {
+                ReadingModel.Upload upload = readings.getDurableUploads().get(key);
+                if (upload != null
+                        && upload.acknowledgedMicros() < requestedMicros
+                        && readings.isStable(key.deviceId())) {
+                    report.checkCase(
+                            Promise.P7,
+                            settled.values().stream()
+                                    .anyMatch(other -> other.paidKeys().contains(key)),
+                            () -> key + " was commanded in the window of " + version
+                                    + ", but counts in no event's window");
+                }
+            }
+        });
+    }
+
+    /** Returns whether the last command of {@code device} before {@code endMillis} is a curtailment, given by {@code startMillis}. */
+    private static boolean isAssignedThroughout(Participant device, long startMillis, long endMillis) {
+        boolean isAssigned = false;
+        for (String command : Splitter.on(' ').omitEmptyStrings().split(device.commands())) {
+            long timeMillis = Instant.parse(command.substring(command.indexOf('@') + 1, command.indexOf('#')))
+                    .toEpochMilli();
+            if (timeMillis < endMillis) {
+                isAssigned = command.startsWith("curtail") && timeMillis <= startMillis;
+            }
+        }
+        return isAssigned;
     }
 
     private static boolean isExcluded(Participant device, int offset) {
