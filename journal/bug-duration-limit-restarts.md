@@ -13,6 +13,10 @@ the time of its limit. The destination keeps them in `AdoptedChargeStore`, apart
 A ramp also hid a device's earlier restore time, so that a higher priority could take a resting device as if it were still curtailed.
 `Eligibility.getHeldUntilMillis` now gives the one end that the rest, the inherited limit and the handover all use.
 
+The first version used an adopted limit as it was. An independent test moved offline devices before a scheduled begin and then brought the start
+forward, and their commands expired about 4 minutes after a limit of 20 s. A round now bounds an earlier limit by its own begin plus the program's duration
+(`ProgramUsageTest.countsTheDurationLimitOfAMovedDeviceFromAStartThatIsBroughtForward`).
+
 **Cost.** A transfer record grows by the event's identifier and about 12 bytes for each such event.
 
 **Tests.** `ProgramUsageTest.keepsTheDurationLimitOfADeviceThatIsTakenFromARamp`, `keepsTheDurationLimitAndTheChargeThroughAMove` and

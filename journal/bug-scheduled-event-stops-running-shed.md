@@ -13,6 +13,10 @@ If the emergency was then cancelled, the devices rested for 12 hours.
 their shed from what it predicts, and a round at the begin takes them. From format version 4 on, the state machine drops such additions too,
 which covers rounds that were planned concurrently. Under a program with a rest, a device whose curtailment ends before the begin is no supply.
 
+The first version deferred additions only in rounds with an estimate. An independent test took the 3 idle homes of an emergency for 90 devices offline.
+They were its whole treated arm, so the shed was unknown and the other 87 were never added. A round without an estimate now completes a deferred
+selection, and counts every assigned device as curtailed (`TargetHoldTest.handsOverAlthoughTheIdleDevicesThatTheEmergencySelectedAreOffline`).
+
 Two designs were rejected without being built:
 
 - A command with two periods. It changes the device protocol, and released devices would not follow it.

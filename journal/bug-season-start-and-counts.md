@@ -20,6 +20,9 @@ The first version dated a device by its first addition. `ProgramUsagePropertyTes
 released before a scheduled begin, and added again after the season's start. That test runs random events, moves and season changes in two regions,
 and compares limits and charges with what the devices really do. It passed 8,000 seeds once, and runs 300.
 
+The recount also charged an OpenADR event once per replacement: an independent test saw counts of 2 after a change of priority. It now skips the devices
+that a continued event has charged, as a round does (`ProgramUsageTest.recountsAnEventAndItsReplacementAsOne`).
+
 **Cost.** A transfer record does not date its events. A device that moved in during the season keeps its whole count when the start is corrected,
 unless its last release was before the new start.
 

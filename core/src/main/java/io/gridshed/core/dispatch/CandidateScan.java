@@ -29,19 +29,26 @@ record CandidateScan(
     static CandidateScan scanScope(
             RegionState state, OverlapIndex overlaps, EventSpec spec, RoaringBitmap excluded, long nowMillis) {
         RoaringBitmap inScope = state.findDevicesInScope(spec.getScope(), excluded);
-        DeviceCounts useCounts = overlaps.countUses(inScope);
-        RoaringBitmap eligible = useCounts.findPositive();
-        eligible.or(state.filterEligibleDevices(spec, RoaringBitmap.andNot(inScope, eligible), nowMillis));
-        return scanDevices(state, eligible, useCounts, nowMillis);
+        return scanEligibleDevices(state, spec, inScope, overlaps.countUses(inScope), nowMillis, nowMillis);
     }
 
     /** Scans for an event that selects at {@code selectionMillis}, when the present events may have ended and rests passed. */
-    static CandidateScan scanAhead(RegionState state, EventSpec spec, long selectionMillis, long nowMillis) {
-        return scanDevices(state, state.findEligibleDevices(spec, selectionMillis), new DeviceCounts(), nowMillis);
+    static CandidateScan scanAhead(
+            RegionState state, OverlapIndex.Forecast forecast, EventSpec spec, long selectionMillis, long nowMillis) {
+        RoaringBitmap inScope = state.findDevicesInScope(spec.getScope(), new RoaringBitmap());
+        return scanEligibleDevices(
+                state, spec, inScope, forecast.useCounts().copyCounts(inScope), selectionMillis, nowMillis);
     }
 
-    private static CandidateScan scanDevices(
-            RegionState state, RoaringBitmap eligible, DeviceCounts useCounts, long nowMillis) {
+    private static CandidateScan scanEligibleDevices(
+            RegionState state,
+            EventSpec spec,
+            RoaringBitmap inScope,
+            DeviceCounts useCounts,
+            long selectionMillis,
+            long nowMillis) {
+        RoaringBitmap eligible = useCounts.findPositive();
+        eligible.or(state.filterEligibleDevices(spec, RoaringBitmap.andNot(inScope, eligible), selectionMillis));
         Presence presence = state.getCandidateTable().presence();
         RoaringBitmap candidates = presence.filterMeasurable(eligible);
         IntSummaryStatistics unreportedWatts = RoaringBitmap.andNot(eligible, presence.reportingDevices()).stream()

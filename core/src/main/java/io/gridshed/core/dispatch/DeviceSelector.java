@@ -77,20 +77,28 @@ final class DeviceSelector {
     CandidateSurvey forecastSurvey(EventSpec spec, long selectionMillis, long nowMillis) {
         return recordSurvey(CandidateSurvey.takeSurvey(
                 state,
-                CandidateScan.scanAhead(state, spec, selectionMillis, nowMillis),
+                CandidateScan.scanAhead(
+                        state,
+                        overlaps.forecastOverlap(spec.getEventId(), selectionMillis),
+                        spec,
+                        selectionMillis,
+                        nowMillis),
                 overlaps.getHoldoutKey(),
                 CandidateSurvey.ClassSize.ZERO));
     }
 
     /** Returns what an event may take from the result of {@link #forecastSurvey}. */
-    Availability forecastAvailability(EventSpec spec, CandidateSurvey survey) {
-        var overlap = new OverlapIndex.Overlap(new RoaringBitmap(), Holdout.NONE);
+    Availability forecastAvailability(EventSpec spec, CandidateSurvey survey, long selectionMillis) {
+        OverlapIndex.Forecast forecast = overlaps.forecastOverlap(spec.getEventId(), selectionMillis);
+        Strata strata = survey.strata();
+        var overlap = new OverlapIndex.Overlap(
+                RoaringBitmap.and(forecast.useCounts().findPositive(), strata.getCandidates()), forecast.holdout());
         return createAvailability(
                 spec,
-                survey.strata(),
+                strata,
                 survey.holdout(),
                 overlap,
-                survey.strata().getCandidates(),
+                findEligibleCandidates(spec, strata, overlap, selectionMillis),
                 false);
     }
 
@@ -112,11 +120,17 @@ final class DeviceSelector {
     Availability findAvailability(EventSpec spec, CandidateSurvey survey, long nowMillis) {
         Strata strata = survey.strata();
         var overlap = overlaps.findOverlap(spec.getEventId(), strata, new OverlapIndex.FinishedOverlap());
-        // The survey has checked the unused candidates.
-        RoaringBitmap eligible = RoaringBitmap.andNot(strata.getCandidates(), overlap.usedByOthers());
-        eligible.or(state.filterEligibleDevices(spec, overlap.usedByOthers(), nowMillis));
+        RoaringBitmap eligible = findEligibleCandidates(spec, strata, overlap, nowMillis);
         return createAvailability(
                 spec, strata, survey.holdout(), overlap, eligible, isProvisional(survey.scan(), strata, nowMillis));
+    }
+
+    private RoaringBitmap findEligibleCandidates(
+            EventSpec spec, Strata strata, OverlapIndex.Overlap overlap, long timeMillis) {
+        // The survey has checked the unused candidates.
+        RoaringBitmap eligible = RoaringBitmap.andNot(strata.getCandidates(), overlap.usedByOthers());
+        eligible.or(state.filterEligibleDevices(spec, overlap.usedByOthers(), timeMillis));
+        return eligible;
     }
 
     /** Prepares a round of an event that has selected no device. */

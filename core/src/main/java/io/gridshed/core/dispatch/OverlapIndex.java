@@ -41,6 +41,9 @@ final class OverlapIndex {
      */
     record Overlap(RoaringBitmap usedByOthers, Holdout holdout) {}
 
+    /** The use counts and the holdout of the events that will not have finished at a later time. */
+    record Forecast(DeviceCounts useCounts, Holdout holdout) {}
+
     /** Caches the overlap of one set of strata with the finished events, which never changes again. */
     static final class FinishedOverlap {
         private final RoaringBitmap used = new RoaringBitmap();
@@ -78,6 +81,25 @@ final class OverlapIndex {
     synchronized DeviceCounts countUses(RoaringBitmap devices) {
         indexEvents();
         return useCounts.copyCounts(devices);
+    }
+
+    /** Returns how the events other than {@code eventId} overlap a selection at {@code selectionMillis}, if none changes. */
+    synchronized Forecast forecastOverlap(String eventId, long selectionMillis) {
+        indexEvents();
+        var counts = new DeviceCounts();
+        Holdout holdout = Holdout.NONE;
+        for (Map.Entry<String, Contribution> entry : contributionsByEventId.entrySet()) {
+            // The event of a contribution does not follow an amend of the end.
+            RegionEvent event =
+                    state.findEvent(entry.getKey()).orElse(entry.getValue().event());
+            if (!entry.getKey().equals(eventId) && selectionMillis <= event.getHardEndMillis()) {
+                counts.incrementCounts(entry.getValue().used());
+                if (selectionMillis < event.getSpec().getEndMillis()) {
+                    holdout = holdout.combineWith(entry.getValue().holdout());
+                }
+            }
+        }
+        return new Forecast(counts, holdout);
     }
 
     /** @param finished new, or passed only with these {@code strata} before */

@@ -145,7 +145,8 @@ final class RoundControl {
     }
 
     /**
-     * Without an estimate the round adds nothing, and releases only for a lower target. The last known capacity holds while the reports return after a restart.
+     * Without an estimate the round adds only what earlier rounds deferred, and releases only for a lower target.
+     * The last known capacity holds while the reports return after a restart.
      * After that, the capacity is the expected shed of the curtailments that have not expired.
      */
     private void controlUnknownShed() {
@@ -159,6 +160,8 @@ final class RoundControl {
                 Math.min(expectedWatts, previous.getTargetWatts()) - targetWatts + decision.getAdjustmentWatts();
         if (previous.getTargetWatts() > targetWatts && surplusWatts > 0) {
             decision.releaseWatts(surplusWatts);
+        } else if (event.controllerState().getHasDeferredAdditions()) {
+            expectedWatts += addDeferredDevices();
         }
         measurement.setPausedWatts(decision.getYieldWatts(inputs.pools().paused()));
         long sinceMillis = nowMillis - settings.presenceTimeout().toMillis();
@@ -174,6 +177,20 @@ final class RoundControl {
         measurement
                 .setCapacityWatts(capacityWatts)
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - capacityWatts));
+    }
+
+    /** Completes the first selection, counting every assigned device as curtailed. Returns the expected shed of the additions. */
+    private double addDeferredDevices() {
+        double missingWatts = targetWatts - decision.getYieldWatts(event.assignedDevices());
+        if (missingWatts <= 0) {
+            return 0;
+        }
+        var _ = decision.addWatts(missingWatts, load, load.getLimitWatts() - load.getAssignedWatts());
+        RoaringBitmap additions = decision.takeAdditions(inputs.getIndex());
+        // After a restart no device is available until it reports, so the additions stay deferred.
+        controllerState.setHasDeferredAdditions(
+                additions.isEmpty() || RoaringBitmap.intersects(additions, busyDevices));
+        return decision.getYieldWatts(additions);
     }
 
     private void raiseAlarms() {

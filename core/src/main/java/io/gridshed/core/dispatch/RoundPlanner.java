@@ -50,7 +50,7 @@ public final class RoundPlanner {
         long selectionMillis = RoundSchedule.getSelectionMillis(spec);
         if (selectionMillis > nowMillis) {
             CandidateSurvey survey = selector.forecastSurvey(spec, selectionMillis, nowMillis);
-            return quoteSurvey(spec, survey, selector.forecastAvailability(spec, survey), nowMillis);
+            return quoteSurvey(spec, survey, selector.forecastAvailability(spec, survey, selectionMillis), nowMillis);
         }
         return quoteSurvey(spec, selector.getSurvey(spec, nowMillis), nowMillis);
     }

@@ -47,7 +47,7 @@ public final class RoundSchedule {
         }
         long lastRoundMillis = event.controllerState().getTimeMillis();
         long beginMillis = CommandTimes.getPlannedBeginMillis(event);
-        if (event.controllerState().getHasDeferredAdditions()) {
+        if (event.controllerState().getHasDeferredAdditions() && lastRoundMillis < beginMillis) {
             return Math.min(
                     beginMillis, lastRoundMillis + settings.roundInterval().toMillis());
         }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntToLongFunction;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies a round. Whatever its planner believed, the checks here use the state at the round's own log index. */
@@ -159,19 +160,25 @@ final class RoundApplier {
         }
         Long2ObjectMap<RoaringBitmap> cohorts = new Long2ObjectOpenHashMap<>();
         RoaringBitmap remaining = added.clone();
+        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+        IntToLongFunction computeLimitEndMillis = deviceIndex -> {
+            long durationMillis = eligibility.getProgram(deviceIndex).getMaxEventDurationMillis();
+            return durationMillis == 0 ? NO_LIMIT : beginMillis + durationMillis;
+        };
         // A device that returns to the event keeps the limit of its first curtailment, also in another region.
         earlierCohorts.forEach((limitEndMillis, devices) -> {
             if (RoaringBitmap.intersects(remaining, devices)) {
-                RoaringBitmap.and(remaining, devices)
-                        .forEach((int deviceIndex) -> addToCohort(cohorts, deviceIndex, limitEndMillis));
+                // An adopted limit can count from a scheduled begin that has since been brought forward.
+                boolean isBounded = context.formatVersion() >= 4 && limitEndMillis != NO_LIMIT;
+                RoaringBitmap.and(remaining, devices).forEach((int deviceIndex) -> {
+                    long boundMillis = isBounded ? computeLimitEndMillis.applyAsLong(deviceIndex) : NO_LIMIT;
+                    addToCohort(cohorts, deviceIndex, Math.min(limitEndMillis, boundMillis));
+                });
                 remaining.andNot(devices);
             }
         });
-        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
-        remaining.forEach((int deviceIndex) -> {
-            long durationMillis = eligibility.getProgram(deviceIndex).getMaxEventDurationMillis();
-            addToCohort(cohorts, deviceIndex, durationMillis == 0 ? NO_LIMIT : beginMillis + durationMillis);
-        });
+        remaining.forEach(
+                (int deviceIndex) -> addToCohort(cohorts, deviceIndex, computeLimitEndMillis.applyAsLong(deviceIndex)));
         return cohorts;
     }
 

@@ -17,6 +17,8 @@ final class SeasonCounter {
                 RoaringBitmap charged = RoaringBitmap.and(
                         members,
                         events.findEvent(event.getEventId()).orElseThrow().findChargedDevices());
+                charged.andNot(ContinuedEvents.findContinuedEvents(events, event.getSpec())
+                        .findChargedDevices());
                 findBegunSince(event, charged, startMillis).forEach((int deviceIndex) -> counts.addTo(deviceIndex, 1));
             }
         }

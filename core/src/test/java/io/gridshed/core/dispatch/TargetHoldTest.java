@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Runs the planner on constant loads that obey at once, so that a count of devices is a shed. */
 class TargetHoldTest {
@@ -39,6 +41,47 @@ class TargetHoldTest {
         runDueRounds();
         assertThat(region.getEvent("emergency").assignedDevices().getCardinality())
                 .isEqualTo(90);
+    }
+
+    @Test
+    void handsOverAlthoughTheIdleDevicesThatTheEmergencySelectedAreOffline() {
+        enrollDevices(200);
+        region.dispatchEvent(region.createSpec("running", 97, 50));
+        runRounds(2, 200);
+        long startMillis = region.nowMillis + 185_000;
+        region.dispatchEvent(region.createSpec("emergency", 90, 95).setStartMillis(startMillis));
+        RoaringBitmap offline = region.getEvent("emergency").assignedDevices();
+        assertThat(offline.getCardinality()).isBetween(1, 10);
+
+        for (int round = 0; round < 18; round++) {
+            region.advanceRound(0);
+            IntStream.range(0, 200)
+                    .filter(deviceIndex -> !offline.contains(deviceIndex))
+                    .forEach(deviceIndex ->
+                            region.reportPower(deviceIndex, region.isCurtailed(deviceIndex) ? 0 : RATED_WATTS));
+            runDueRounds();
+        }
+        assertThat(getLastMeasurement("emergency").hasShedWatts()).isFalse();
+        assertThat(getLastMeasurement("emergency").getShortfallWatts()).isLessThan(10.0 * RATED_WATTS);
+        region.nowMillis = startMillis;
+        runDueRounds();
+
+        assertThat(region.getEvent("emergency").assignedDevices().getCardinality())
+                .isEqualTo(90);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 70, 95})
+    void quotesALaterEventWithTheHoldoutOfAnEventThatWillStillRun(int priority) {
+        enrollDevices(300);
+        region.dispatchEvent(region.createSpec("running", 140, 50));
+        runRounds(2, 300);
+        EventSpec.Builder later = region.createSpec("later", 70, priority).setStartMillis(region.nowMillis + 325_000);
+        double forecastWatts = region.quoteCapacity(later).getCapacityWatts();
+
+        runRounds(3, 300);
+
+        assertThat(forecastWatts).isEqualTo(region.quoteCapacity(later).getCapacityWatts());
     }
 
     @ParameterizedTest

@@ -147,6 +147,32 @@ class ProgramUsageTest {
     }
 
     @Test
+    void countsTheDurationLimitOfAMovedDeviceFromAStartThatIsBroughtForward() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS));
+        scheduleEvent("E1", 50, 0);
+        south.deliverEvent(createSpec("E1", 1).setStartMillis(BEGIN_MILLIS));
+        adoptDevices(releaseDevices("d0"));
+
+        south.deliverEvent(createSpec("E1", 2));
+        south.addDevices("E1", 0);
+
+        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+    }
+
+    @Test
+    void recountsAnEventAndItsReplacementAsOne() {
+        putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
+        north.startEvent("E1", 0);
+        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
+        north.deliverEvent(createSpec("E2", 1).addReplacedEventIds("E1"));
+        north.addDevices("E2", 0, 1);
+
+        putSeasonStart(START_MILLIS - 39 * DAY_MILLIS);
+
+        assertThat(listSeasonCounts(north)).containsExactly(1, 1);
+    }
+
+    @Test
     void countsOnlyTheEventsAfterACorrectedSeasonStart() {
         putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
         north.startEvent("E1", 0);
