@@ -17,6 +17,9 @@ The first version used an adopted limit as it was. An independent test moved off
 forward, and their commands expired about 4 minutes after a limit of 20 s. A round now bounds an earlier limit by its own begin plus the program's duration
 (`ProgramUsageTest.countsTheDurationLimitOfAMovedDeviceFromAStartThatIsBroughtForward`).
 
+An OpenADR replacement after a move also restarted the limit, because it read only the replaced event's charges in this region. It now reads the adopted
+ones too (`ProgramUsageTest.keepsTheDurationLimitAndTheChargeOfAMovedDeviceThroughAReplacement`).
+
 **Cost.** A transfer record grows by the event's identifier and about 12 bytes for each such event.
 
 **Tests.** `ProgramUsageTest.keepsTheDurationLimitOfADeviceThatIsTakenFromARamp`, `keepsTheDurationLimitAndTheChargeThroughAMove` and

@@ -12,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The running events that an event replaced without a break. For program limits, they and it are one event.
  *
- * @param limitCohorts the devices that they charged, by duration limit. Each is also under {@link RoundApplier#NO_LIMIT}.
+ * @param limitCohorts the devices that they charged, by duration limit. Each one charged in this region is also under {@link RoundApplier#NO_LIMIT}.
  */
 record ContinuedEvents(Set<String> eventIds, SortedMap<Long, RoaringBitmap> limitCohorts) {
     static final ContinuedEvents NONE = new ContinuedEvents(Set.of(), new TreeMap<>());
@@ -30,13 +30,25 @@ record ContinuedEvents(Set<String> eventIds, SortedMap<Long, RoaringBitmap> limi
                 break;
             }
             eventIds.add(replacedId);
-            replaced.withLimitCohorts(Map.of(RoundApplier.NO_LIMIT, replaced.findChargedDevices()))
-                    .limitCohorts()
-                    .forEach((limitEndMillis, devices) ->
-                            cohorts.merge(limitEndMillis, devices, (first, second) -> RoaringBitmap.or(first, second)));
+            mergeCohorts(
+                    replaced.withLimitCohorts(Map.of(RoundApplier.NO_LIMIT, replaced.findChargedDevices()))
+                            .limitCohorts(),
+                    cohorts);
             startMillis = replaced.event().getSpec().getStartMillis();
         }
         return new ContinuedEvents(eventIds, cohorts);
+    }
+
+    /** Adds what these events charged in the earlier regions of adopted devices. */
+    ContinuedEvents withAdoptedCharges(AdoptedChargeStore adoptedCharges) {
+        SortedMap<Long, RoaringBitmap> cohorts = new TreeMap<>(limitCohorts);
+        eventIds.forEach(eventId -> mergeCohorts(adoptedCharges.getLimitCohorts(eventId), cohorts));
+        return new ContinuedEvents(eventIds, cohorts);
+    }
+
+    private static void mergeCohorts(Map<Long, RoaringBitmap> source, Map<Long, RoaringBitmap> destination) {
+        source.forEach((limitEndMillis, devices) ->
+                destination.merge(limitEndMillis, devices, (first, second) -> RoaringBitmap.or(first, second)));
     }
 
     RoaringBitmap findChargedDevices() {

@@ -49,8 +49,9 @@ final class Eligibility {
         chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
-        continuedEvents =
-                rules == Rules.HANDOVER ? ContinuedEvents.findContinuedEvents(data.events, spec) : ContinuedEvents.NONE;
+        continuedEvents = rules == Rules.HANDOVER
+                ? ContinuedEvents.findContinuedEvents(data.events, spec).withAdoptedCharges(data.adoptedCharges)
+                : ContinuedEvents.NONE;
         data.adoptedCharges.getLimitCohorts(eventId).forEach(this::addCharges);
         continuedEvents.limitCohorts().forEach(this::addCharges);
     }

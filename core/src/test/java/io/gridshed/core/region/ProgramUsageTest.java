@@ -160,6 +160,22 @@ class ProgramUsageTest {
     }
 
     @Test
+    void keepsTheDurationLimitAndTheChargeOfAMovedDeviceThroughAReplacement() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS));
+        north.startEvent("E1", 0);
+        south.deliverEvent(createSpec("E1", 1));
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        adoptDevices(releaseDevices("d0"));
+        south.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
+        south.deliverEvent(createSpec("E2", 1).addReplacedEventIds("E1"));
+
+        south.addDevices("E2", 0);
+
+        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+        assertThat(listSeasonCounts(south)).containsExactly(1);
+    }
+
+    @Test
     void recountsAnEventAndItsReplacementAsOne() {
         putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
         north.startEvent("E1", 0);
