@@ -25,6 +25,10 @@ the followers took 2 s. The leader handed over, no vote was stored within the el
 release had served slowly there. Each voter now reports whether its last flush outlasted a 250 ms sample, and a handover needs a majority whose flush did not.
 Remembering a slow flush for a fixed time would either expire between two rounds, or let one delay on a follower keep a stalled leader.
 
+That was not enough for an idle log: with 0.7 s per fsync on every center node and a leader without a route, nothing had been flushed since the disks slowed, and the
+handover left the center without a leader. The leader now appends a no-op when a successor first appears, unless the disks are known to be slow.
+With a no-op every 3 s while it waited, the case of slow followers failed again.
+
 ## Cost
 
 By its two delays, a handover starts about 6 s after the disk stalls. A disk that completes a write every 3 s keeps its leader.

@@ -27,12 +27,15 @@ public final class HandoverRule {
             .thenComparingInt(ReplicaStatus::getFailedDutiesCount);
 
     private final Ticker ticker;
+    private final Runnable noOpAppender;
 
     /** By node id, since when each voter has been less impaired than the leader. */
     private final Map<String, Long> startNanosByCandidate = new HashMap<>();
 
-    public HandoverRule(Ticker ticker) {
+    /** @param noOpAppender makes every voter flush, without waiting for it. An idle log says nothing about its disks. */
+    public HandoverRule(Ticker ticker, Runnable noOpAppender) {
         this.ticker = ticker;
+        this.noOpAppender = noOpAppender;
     }
 
     public static boolean isImpaired(ReplicaStatus status) {
@@ -48,6 +51,7 @@ public final class HandoverRule {
                 .toList();
         long nowNanos = ticker.read();
         startNanosByCandidate.keySet().retainAll(candidateIds);
+        boolean isFirstCandidate = startNanosByCandidate.isEmpty() && !candidateIds.isEmpty();
         candidateIds.forEach(nodeId -> startNanosByCandidate.putIfAbsent(nodeId, nowNanos));
         List<String> promptVoterIds = Stream.concat(Stream.of(leader), voters.stream())
                 .filter(voter -> !voter.getIsDiskSlow())
@@ -55,6 +59,9 @@ public final class HandoverRule {
                 .toList();
         if (!isMajority(promptVoterIds, leader)) {
             return Optional.empty();
+        }
+        if (isFirstCandidate) {
+            noOpAppender.run();
         }
         return candidateIds.stream()
                 .filter(promptVoterIds::contains)

@@ -23,11 +23,17 @@ final class LeaderSupervisor {
     private final LocalReplica replica;
     private final PeerCaller peers;
     private final GuardedTransport transport;
-    private final HandoverRule handoverRule = new HandoverRule(Ticker.systemTicker());
+    private final HandoverRule handoverRule;
     private Set<FollowerAppender> stoppedAppenders = Set.of();
     private boolean wasMajoritySilent;
 
-    LeaderSupervisor(LogOptions options, LocalReplica replica, PeerCaller peers, GuardedTransport transport) {
+    LeaderSupervisor(
+            LogOptions options,
+            LocalReplica replica,
+            PeerCaller peers,
+            GuardedTransport transport,
+            Runnable noOpAppender) {
+        handoverRule = new HandoverRule(Ticker.systemTicker(), noOpAppender);
         this.options = options;
         this.replica = replica;
         this.peers = peers;

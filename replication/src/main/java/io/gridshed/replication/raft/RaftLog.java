@@ -296,7 +296,9 @@ public final class RaftLog implements ReplicatedLog {
         }
         isStarted = true;
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
-        var supervisor = new LeaderSupervisor(options, replica, peers, transport);
+        var supervisor = new LeaderSupervisor(options, replica, peers, transport, () -> {
+            var _ = proposeEntry(null);
+        });
         schedulePeriodicTask(supervisorThread, TICK_INTERVAL, () -> {
             replica.checkTermIsStored();
             supervisor.superviseLeader();

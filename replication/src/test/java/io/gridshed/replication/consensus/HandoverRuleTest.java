@@ -18,7 +18,8 @@ class HandoverRuleTest {
             return nowNanos;
         }
     };
-    private final HandoverRule rule = new HandoverRule(ticker);
+    private int noOpCount;
+    private final HandoverRule rule = new HandoverRule(ticker, () -> noOpCount++);
 
     @Test
     void selectsTheLeastImpairedVoter() {
@@ -59,6 +60,19 @@ class HandoverRuleTest {
         assertThat(selectAfterDelay(stalled, createStatus("b"), createStatus("c")))
                 .isPresent();
         assertThat(selectAfterDelay(withoutRoute, slow, createStatus("b"))).contains("b");
+    }
+
+    @Test
+    void makesTheVotersFlushOnceASuccessorAppears() {
+        ReplicaStatus leader = createStatus("a", "north");
+        assertThat(rule.selectSuccessor(leader, List.of(createStatus("b", "north"))))
+                .isEmpty();
+        assertThat(noOpCount).isZero();
+
+        assertThat(rule.selectSuccessor(leader, List.of(createStatus("b")))).isEmpty();
+        assertThat(rule.selectSuccessor(leader, List.of(createStatus("b")))).isEmpty();
+
+        assertThat(noOpCount).isOne();
     }
 
     @Test
