@@ -31,13 +31,13 @@ class InjectedBugTest {
         return switch (bug) {
             case EXPIRY_BY_WALL_CLOCK, RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
             case NO_DEDUPLICATION_OF_READINGS -> 2;
-            case EVENT_ACCEPTED_WITHOUT_QUOTE, ROUNDS_IGNORE_EXEMPTIONS -> 3;
-            case NO_REVISION_CHECK_ON_ROUNDS, ROUNDS_IGNORE_SCOPE -> 4;
-            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 8;
-            case ROUNDS_DEPEND_ON_CENTER -> 20;
-            case NO_READ_BARRIER -> 28;
-            case NO_RESTART_RULE -> 62;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 138;
+            case ROUNDS_IGNORE_EXEMPTIONS, ROUNDS_IGNORE_SCOPE -> 4;
+            case NO_REVISION_CHECK_ON_ROUNDS -> 8;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT, EVENT_ACCEPTED_WITHOUT_QUOTE -> 10;
+            case ROUNDS_DEPEND_ON_CENTER -> 45;
+            case NO_READ_BARRIER -> 71;
+            case NO_RESTART_RULE -> 138;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 144;
         };
     }
 
