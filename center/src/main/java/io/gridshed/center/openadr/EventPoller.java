@@ -95,6 +95,8 @@ final class EventPoller {
                 } catch (IOException | ProblemException e) {
                     failures.add(createFailure(remoteId, e));
                 }
+            } else if (!documents.containsKey(remoteId) && isIdBlocked(stored)) {
+                recordServerCancel(stored);
             }
         }
         failuresByRemoteId.keySet().retainAll(documents.keySet());
@@ -118,6 +120,26 @@ final class EventPoller {
                     .noneMatch(program -> program.path("programName").asText().equals(name))) {
                 throw new IOException("The server lists no program with programName='" + name + "'");
             }
+        }
+    }
+
+    /** Returns whether an operator's cancel of {@code stored} prevents the reuse of its identifier. */
+    private boolean isIdBlocked(OpenAdrObject stored) {
+        EventLink link = stored.getLink();
+        return stored.getOrigin().getRemoteCreatedMillis() != 0
+                && !link.getIsCancelled()
+                && isCancelledByOperator(link);
+    }
+
+    /** {@code stored} curtails no device, so a failure does not fail the poll. The next poll asks again. */
+    private void recordServerCancel(OpenAdrObject stored) {
+        try {
+            Optional<JsonNode> document = reader.fetchEvent(stored);
+            if (document.map(Documents::isCancellation).orElse(true)) {
+                events.cancelEvent(stored, /* isDeleted= */ document.isEmpty());
+            }
+        } catch (IOException | ProblemException e) {
+            LOG.debug("Cannot check eventID={} of server={}", stored.getOrigin().getRemoteId(), serverName, e);
         }
     }
 
@@ -210,13 +232,16 @@ final class EventPoller {
      */
     private boolean isIdReused(OpenAdrObject stored, long createdMillis) {
         EventLink link = stored.getLink();
-        boolean isCancelledByOperator = link.getIsCancelledByOperator()
+        return hasNewCreationTime(stored, createdMillis)
+                && (link.getIsCancelled() || (!isCancelledByOperator(link) && !events.isUnfinished(stored)));
+    }
+
+    private boolean isCancelledByOperator(EventLink link) {
+        return link.getIsCancelledByOperator()
                 || dispatcher
                         .findActiveEvent(link)
                         .filter(EventDispatcher::isCancelledByOperator)
                         .isPresent();
-        return hasNewCreationTime(stored, createdMillis)
-                && (link.getIsCancelled() || (!isCancelledByOperator && !events.isUnfinished(stored)));
     }
 
     private static boolean hasNewCreationTime(OpenAdrObject stored, long createdMillis) {

@@ -30,7 +30,8 @@ final class SuccessorQuotes {
 
     /**
      * Gives each unreachable region the fraction of the target that it has in the replaced event. It goes on shedding
-     * that share, so no other region may take it over.
+     * that share, so no other region may take it over. A fraction of another scope's target means nothing, so there the
+     * region gets at most the watts that it sheds, and at most its fraction of the capacity.
      *
      * @param earlierEvents oldest first; the last is the replaced event
      */
@@ -55,6 +56,13 @@ final class SuccessorQuotes {
             return;
         }
         double reachableWatts = sumValues(creation.getCapacityWattsMap());
+        if (!hasSameScope) {
+            double earlierCapacityWatts = replaced.getQuotedCapacityWatts();
+            double capacityWatts = Math.max(1, reachableWatts + sumValues(fractions) * earlierCapacityWatts);
+            double scale = Math.min(
+                    (double) replaced.getTargetWatts() / event.getTargetWatts(), earlierCapacityWatts / capacityWatts);
+            fractions.replaceAll((_, fraction) -> fraction * scale);
+        }
         double reachableFraction = Math.max(0, 1 - sumValues(fractions));
         double totalWatts = Math.max(1, Math.max(reachableWatts, replaced.getQuotedCapacityWatts()));
         Map<String, Double> quotes = Map.copyOf(creation.getCapacityWattsMap());

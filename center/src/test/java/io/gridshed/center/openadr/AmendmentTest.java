@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
@@ -100,6 +101,26 @@ class AmendmentTest {
         assertThat(replaceEvent(eventId, amended).getHeader("Gridshed-Regions")).isEqualTo("north,south");
         assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
                 .isEqualTo(250_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 400000, 100000", "100, 50000, 50000"})
+    void dispatchesAWidenedEventWhileItsFirstRegionIsCutOff(double kilowatts, long northWatts, long southWatts) {
+        ObjectNode document = createDocument(100);
+        document.putArray("targets").add("region:south");
+        String eventId = createEvent(document);
+        center.secondRegion.setCutOff(true);
+        JsonNode widened = createDocument(kilowatts);
+
+        assertThat(center.sendRequest("PUT", "/events/" + eventId, widened).status())
+                .isEqualTo(503);
+        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+                .isEqualTo(northWatts);
+
+        center.secondRegion.setCutOff(false);
+        replaceEvent(eventId, widened);
+        assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
+                .isEqualTo(southWatts);
     }
 
     @ParameterizedTest

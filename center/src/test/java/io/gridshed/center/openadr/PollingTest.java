@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
+import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.AuditEntry;
+import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.protocol.message.DeviceType;
@@ -409,6 +411,28 @@ class PollingTest {
         waitUntil().until(() -> center.region.events.size() == 2);
         center.awaitRun("poll", "success");
         assertThat(listActions(center)).containsExactly("openadr_create_event", "openadr_create_event");
+    }
+
+    @Test
+    void dispatchesAReusedIdentifierAfterAnOperatorsCancelAndTheServersDeletion() throws IOException {
+        server.putEvent(
+                "e1", START, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", START.toString()));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.services.events().cancelEvent(new Caller("admin", "request"), EVENT_ID, CancelRequest.IMMEDIATE);
+        center.advanceMinutes(60);
+        center.awaitRun("cancels", "success");
+        center.awaitRun("poll", "success");
+        server.events.remove("e1");
+        center.awaitRun("poll", "success");
+        assertThat(listActions(center)).contains("openadr_delete_event");
+
+        Instant created = START.plusSeconds(3600);
+        server.putEvent(
+                "e1", created, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", created.toString()));
+
+        waitUntil().until(() -> center.region.events.size() == 2);
+        assertThat(center.region.events.get(EVENT_ID).getIsCancelled()).isTrue();
     }
 
     @Test

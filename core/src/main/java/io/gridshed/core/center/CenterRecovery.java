@@ -350,14 +350,16 @@ final class CenterRecovery {
             }
             Set<String> deviceIds = new LinkedHashSet<>(restriction.getDeviceIdsList());
             Set<String> homeIds = new LinkedHashSet<>(restriction.getHomeIdsList());
-            // A cell lists the devices of the homes too, which the request did not name.
+            // A cell lists the devices of the homes too, which the request may not have named.
+            Set<String> namedIds = Set.copyOf(restriction.getNamedDeviceIdsList());
             DeviceDirectory directory = center.getDirectory();
-            directory
-                    .listDeviceIds(directory.findHomeDevices(List.copyOf(homeIds)))
+            directory.listDeviceIds(directory.findHomeDevices(List.copyOf(homeIds))).stream()
+                    .filter(deviceId -> !namedIds.contains(deviceId))
                     .forEach(deviceIds::remove);
             restrictions.mergeRestriction(
                     RestrictionRecord.newBuilder()
                             .setRestriction(restriction
+                                    .clearNamedDeviceIds()
                                     .clearDeviceIds()
                                     .addAllDeviceIds(deviceIds)
                                     .clearHomeIds()

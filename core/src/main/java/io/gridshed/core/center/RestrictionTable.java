@@ -294,6 +294,9 @@ public final class RestrictionTable {
      */
     private void sendRestriction(Restriction restriction, RoaringBitmap devices, String region, String requestId) {
         Restriction.Builder part = restriction.toBuilder().clearDeviceIds();
+        if (entryVersion.getAsInt() >= 4 && restriction.getHomeIdsCount() > 0) {
+            part.addAllNamedDeviceIds(restriction.getDeviceIdsList());
+        }
         if (restriction.getAcceptsUnenrolled()) {
             part.addAllUnownedDeviceIds(directory.listUnknownIds(restriction.getDeviceIdsList()));
         }

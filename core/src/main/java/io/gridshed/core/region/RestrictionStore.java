@@ -38,6 +38,7 @@ final class RestrictionStore {
             return restriction.toBuilder()
                     .clearHomeIds()
                     .clearUnownedDeviceIds()
+                    .clearNamedDeviceIds()
                     .build();
         }
     }

@@ -113,6 +113,29 @@ class SiteLossTest {
     }
 
     @Test
+    void recoversTheNamedDevicesOfAnExemptionThatAlsoNamesTheirHome() {
+        center.importDevices("north", "h1", "d1");
+        center.importDevices("north", "h1", "d2");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        Restriction expected = Restriction.newBuilder()
+                .setRestrictionId("medical")
+                .addDeviceIds("d1")
+                .addHomeIds("h1")
+                .build();
+        center.submitRequest(OperatorRequest.newBuilder().setAddRestriction(expected));
+        center.deliverAllItems();
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.state
+                        .getRestrictions()
+                        .findRestriction("medical")
+                        .orElseThrow()
+                        .getRestriction())
+                .isEqualTo(expected);
+    }
+
+    @Test
     void recoversAHomeExemptionWithoutNamingItsDevices() {
         center.importDevices("north", "h1", "d1");
         List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();

@@ -276,6 +276,10 @@ public final class LocalOperations {
                 state.findAuditRecord(action.getRequestId()).orElseThrow().getAction().toBuilder();
         if (recorded.getCancel().getIsForAllEvents()) {
             recorded.getCancelBuilder().clearEventIds();
+        } else if (recorded.getCancel().getEventIdsCount() > 1) {
+            // The record lists the requested event first, and then its replacements.
+            String requestedId = recorded.getCancel().getEventIds(0);
+            recorded.getCancelBuilder().clearEventIds().addEventIds(requestedId);
         }
         // The encodings are compared, because the log stores an unpaired surrogate as a question mark.
         if (!recorded.build()

@@ -2,6 +2,7 @@ package io.gridshed.region.control;
 
 import static io.gridshed.region.control.ControlMessages.createEnrollment;
 import static io.gridshed.region.control.ControlMessages.createEpochChange;
+import static io.gridshed.region.control.ControlMessages.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +16,7 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -22,6 +24,7 @@ import io.gridshed.replication.InMemoryLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class LocalExemptionKeyTest {
@@ -61,6 +64,27 @@ class LocalExemptionKeyTest {
         assertThat(control.getState().getLastAuditSequence()).isZero();
     }
 
+    @Test
+    void acknowledgesACancelThatAlsoCoversAReplacement() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        long startMillis = control.getRegionTimeMillis() + 600_000;
+        control.deliverEvent(createSpec("E1", startMillis)).join();
+        control.deliverEvent(createSpec("E1-2", startMillis).toBuilder()
+                        .addReplacedEventIds("E1")
+                        .build())
+                .join();
+
+        cancelEvent(control, "E1");
+        cancelEvent(control, "E1");
+
+        assertThat(control.getState().findEvent("E1-2").orElseThrow().getPhase())
+                .isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
+        assertThat(control.getState().getLastAuditSequence()).isOne();
+        assertThatThrownBy(() -> cancelEvent(control, "E1-2")).hasMessageContaining("different request");
+    }
+
     private static RegionObservations createObservations(RegionStateMachine state) {
         return PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     }
@@ -76,18 +100,31 @@ class LocalExemptionKeyTest {
     }
 
     private String exemptDevice(ControlLog control, String deviceId) {
+        return runOperation(
+                        control,
+                        operations -> operations.addExemption(
+                                LocalAction.newBuilder().setRequestId("key"),
+                                ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")))
+                .exemptionId();
+    }
+
+    private void cancelEvent(ControlLog control, String eventId) {
+        runOperation(
+                control,
+                operations -> operations.cancelEvent(
+                        LocalAction.newBuilder().setRequestId("key"), eventId, CancelRequest.IMMEDIATE));
+    }
+
+    private OperationResponse runOperation(ControlLog control, Function<LocalOperations, OperationResponse> operation) {
         var operations = new LocalOperations(
                 "north", control, new StatusReader("north-1", control, createObservations(control.getState())));
-        CompletableFuture<OperationResponse> response = CompletableFuture.supplyAsync(
-                () -> operations.addExemption(
-                        LocalAction.newBuilder().setRequestId("key"),
-                        ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "medical")),
-                Thread::startVirtualThread);
+        CompletableFuture<OperationResponse> response =
+                CompletableFuture.supplyAsync(() -> operation.apply(operations), Thread::startVirtualThread);
         await().until(() -> {
             time.advanceTime(Duration.ofMillis(400));
             control.runMaintenance();
             return response.isDone();
         });
-        return response.join().exemptionId();
+        return response.join();
     }
 }
