@@ -11,8 +11,12 @@ credit.
 restore then begins the gap at the last event entry before it, and cancels events as of then, also those that finished in isolation. An
 option for the copy's time was rejected, since forgetting it pays twice.
 
-**Cost.** A new route, and an optional field in `backup.json`. The backup of a live cell that no device has reached since a restart is
-treated as a copy too, which shows as a `lost_period`.
+**What failed.** The first fix judged by devices alone. An independent test backed up a live cell right after an outage of 50 s, and its restore
+credited 760 Wh of a true 2,605. Each status call of the center now says when that node first reached the region, and a time before the cell's start
+marks the cell as live. Any call of the center would not do, since copies of the center and a region may be started together.
 
-**Test.** `SiteLossTest.endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation`,
+**Cost.** A new route, an optional field in `backup.json`, and one in the status call. A live cell is still treated as a copy if no device has
+reached it since a restart, and the center is cut off or has restarted too. That shows as a `lost_period`.
+
+**Test.** `CenterContactTest`, `SiteLossTest.endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation`,
 `BackupWriterTest.recordsSinceWhenNoDeviceHasReachedACell`.

@@ -80,7 +80,7 @@ public final class RegionNode {
             services.addAll(readings.createServices());
             services.add(results.getService());
             logs.put(LogKind.READINGS.getLogName(), readings.getLog());
-            routes.add(readings.createBackupRoute(observations, startedAt));
+            routes.add(readings.createBackupRoute(control::isUnreachedSince, startedAt));
             readingSink = readings.getSink();
         } else {
             var relay = new UploadRelay(context, control);

@@ -76,6 +76,9 @@ public final class RegionLink {
     private final TimeSource timeSource;
     private final Duration callTimeout;
     private volatile @Nullable Contact lastContact;
+    /** The region time of the first contact, or 0. */
+    private volatile long firstContactMillis;
+
     private volatile boolean isCutOff;
     /** When the present series of uninterrupted contacts began. */
     private volatile long contactStartNanos;
@@ -112,7 +115,10 @@ public final class RegionLink {
     public RegionStatus fetchStatus() {
         long sentNanos = timeSource.getMonotonicNanos();
         try {
-            RegionStatus status = Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, RegionLink::requestStatus));
+            RegionStatus status = Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, this::requestStatus));
+            if (firstContactMillis == 0) {
+                firstContactMillis = status.getRegionTimeMillis();
+            }
             if (!isRecent(lastContact)) {
                 contactStartNanos = timeSource.getMonotonicNanos();
             }
@@ -143,7 +149,7 @@ public final class RegionLink {
 
     /** As {@link #fetchStatus}, but does not block, and fails quickly for a region that is cut off. */
     public CompletableFuture<RegionStatus> queryStatus() {
-        return queryRegion(HEDGE_DELAY, RegionLink::requestStatus);
+        return queryRegion(HEDGE_DELAY, this::requestStatus);
     }
 
     public CompletableFuture<RegionDeviceStatus> fetchDeviceStatus(String deviceId) {
@@ -193,7 +199,7 @@ public final class RegionLink {
      * scan, and rebalancing corrects a share that rests on the standing quote.
      */
     private CompletableFuture<CapacityQuote> fetchEmergencyQuote(EventSpec spec) {
-        CompletableFuture<RegionStatus> status = queryRegion(QUOTE_HEDGE_DELAY, RegionLink::requestStatus);
+        CompletableFuture<RegionStatus> status = queryRegion(QUOTE_HEDGE_DELAY, this::requestStatus);
         CompletableFuture<CapacityQuote> quote = isWholeRegion(spec)
                 ? callRegion(EMERGENCY_QUOTE_TIMEOUT, QUOTE_HEDGE_DELAY, stub -> stub.quoteEvent(spec))
                 : requestQuote(spec);
@@ -220,8 +226,10 @@ public final class RegionLink {
         return spec.getScope().equals(EventScope.getDefaultInstance());
     }
 
-    private static RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
-        return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
+    private RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
+        return stub.getRegionStatus(GetRegionStatusRequest.newBuilder()
+                .setFirstContactMillis(firstContactMillis)
+                .build());
     }
 
     private <R> CompletableFuture<R> readStatus(

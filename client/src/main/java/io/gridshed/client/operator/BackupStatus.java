@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readingsIndex the applied index of the readings log
  * @param oldestForwardIndexes by destination region, the index in that log of the oldest batch that awaits forwarding
- * @param unreachedSince the node's start, if the cell has heard no device since then
+ * @param unreachedSince the node's start, if neither a device nor the running cluster has reached the cell since then
  */
 public record BackupStatus(
         long readingsIndex,

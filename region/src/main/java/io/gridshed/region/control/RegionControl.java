@@ -94,6 +94,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         return localOperations::recordAction;
     }
 
+    /** Returns whether neither a device nor the running cluster has reached the cell since {@code startMillis}. */
+    public boolean isUnreachedSince(long startMillis) {
+        return statusReader.isUnreachedSince(startMillis);
+    }
+
     public boolean isTokenRevoked(String tokenId) {
         return state.isTokenRevoked(tokenId);
     }

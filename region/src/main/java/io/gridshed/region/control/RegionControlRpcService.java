@@ -64,6 +64,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
         sendResponse(observer, () -> {
+            statusReader.recordCenterContact(request.getFirstContactMillis());
             awaitCurrentState();
             if (state.getHeader().getCellId().isEmpty()) {
                 control.initializeCell(new UUID(random.nextLong(), random.nextLong()).toString())

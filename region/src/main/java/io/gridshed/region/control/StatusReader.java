@@ -13,6 +13,7 @@ import io.gridshed.server.region.proto.RoundStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -40,6 +41,7 @@ public final class StatusReader {
 
     private volatile @Nullable DeviceCounts deviceCounts;
     private final AtomicBoolean isCounting = new AtomicBoolean();
+    private final AtomicLong firstCenterContactMillis = new AtomicLong(Long.MAX_VALUE);
 
     private final String nodeId;
     private final ControlLog control;
@@ -59,6 +61,21 @@ public final class StatusReader {
 
     void refreshEventCounts() {
         eventCounts.refreshScans();
+    }
+
+    /** @param firstContactMillis when the calling center node first reached the region, or 0 */
+    void recordCenterContact(long firstContactMillis) {
+        if (firstContactMillis != 0) {
+            firstCenterContactMillis.accumulateAndGet(firstContactMillis, Math::min);
+        }
+    }
+
+    /**
+     * Returns whether the cell may be an isolated copy of its disks. A center that first reached it after
+     * {@code startMillis} is no evidence, because that center may be a copy too.
+     */
+    boolean isUnreachedSince(long startMillis) {
+        return firstCenterContactMillis.get() >= startMillis && observations.countHeardDevices(startMillis) == 0;
     }
 
     RegionStatus getRegionStatus() {

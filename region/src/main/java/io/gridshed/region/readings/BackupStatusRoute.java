@@ -2,16 +2,16 @@ package io.gridshed.region.readings;
 
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.operator.BackupStatus;
-import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.http.Route;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** Answers {@link BackupStatus#PATH} on a voter. */
-record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, RegionObservations observations, Instant startedAt) {
+record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, LongPredicate isUnreachedSince, Instant startedAt) {
     Route createRoute() {
         return Route.defineRoute(
                         "GET", BackupStatus.PATH, Permission.ADMINISTER, "Read what a backup needs besides snapshots")
@@ -26,6 +26,6 @@ record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, RegionObservat
         return new BackupStatus(
                 log.getStatus().appliedIndex(),
                 oldestIndexes,
-                observations.countHeardDevices(startedAt.toEpochMilli()) == 0 ? startedAt : null);
+                isUnreachedSince.test(startedAt.toEpochMilli()) ? startedAt : null);
     }
 }

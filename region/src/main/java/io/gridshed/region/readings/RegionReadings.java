@@ -18,6 +18,7 @@ import io.grpc.BindableService;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
@@ -98,8 +99,8 @@ public final class RegionReadings implements AutoCloseable {
     }
 
     /** @param startedAt a time before this node's first entry in the control log */
-    public Route createBackupRoute(RegionObservations observations, Instant startedAt) {
-        return new BackupStatusRoute(log, stateMachine.getOutbox(), observations, startedAt).createRoute();
+    public Route createBackupRoute(LongPredicate isUnreachedSince, Instant startedAt) {
+        return new BackupStatusRoute(log, stateMachine.getOutbox(), isUnreachedSince, startedAt).createRoute();
     }
 
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
