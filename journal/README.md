@@ -214,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An operator's cancel did not end an OpenADR event](bug-openadr-operator-cancel-not-final.md)
 - [An opt-out without a counter is ignored](bug-opt-out-without-counter-ignored.md)
 - [Another event's ramp prolongs a cancelled curtailment](bug-ramp-prolongs-cancelled-curtailment.md)
+- [Batteries were sent an undocumented power](bug-undocumented-battery-power.md)
 - [Devices that never began were charged an event and a rest](bug-unstarted-devices-are-charged.md)
 - [Devices with an inherited duration limit all ended in one second](bug-inherited-limits-end-at-once.md)
 - [Each poll fetched two tokens](bug-openadr-token-per-poll.md)
