@@ -164,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A quoted separator in a CSV header shifted the columns](bug-quoted-csv-header.md)
 - [A refused snapshot chunk restored a deposed leader's membership](bug-membership-from-refused-chunk.md)
 - [A region whose homes were offline kept its share, without a shortfall](bug-offline-region-keeps-share.md)
+- [A regional cancel of a replaced event answered 422, although it took effect](bug-regional-cancel-of-replaced-event.md)
 - [A replacement during a partition shed 150% of the target](bug-openadr-replacement-doubles-share.md)
 - [A replacement restarted `open_ended_duration`](bug-openadr-open-ended-bound-restarts.md)
 - [A replayed change of method undid a later one](bug-method-change-replay.md)
