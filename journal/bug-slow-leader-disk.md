@@ -29,6 +29,9 @@ That was not enough for an idle log: with 0.7 s per fsync on every center node a
 handover left the center without a leader. The leader now appends a no-op when a successor first appears, unless the disks are known to be slow.
 With a no-op every 3 s while it waited, the case of slow followers failed again.
 
+A third test found that samples 250 ms apart see only two in five flushes of 350 ms, which is already too slow for an election. The flush index is now sampled
+every 50 ms, and a flush is slow from 150 ms on. That wakes each log's timer 20 more times a second.
+
 ## Cost
 
 By its two delays, a handover starts about 6 s after the disk stalls. A disk that completes a write every 3 s keeps its leader.

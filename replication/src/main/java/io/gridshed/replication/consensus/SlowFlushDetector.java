@@ -1,19 +1,37 @@
 package io.gridshed.replication.consensus;
 
-/** Detects that the last or present flush of a log has outlasted the interval between two samples. Not thread-safe. */
+import com.google.common.base.Ticker;
+import java.time.Duration;
+
+/** Detects that the last or present flush of a log was too slow for the several writes of a vote. Not thread-safe. */
 public final class SlowFlushDetector {
+    /** With this interval between calls, every flush of 250 ms or more is detected. */
+    public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration SLOW_FLUSH_DURATION = Duration.ofMillis(150);
+
+    private final Ticker ticker;
     private long previousIndex = Long.MIN_VALUE;
+    private long flushStartNanos;
     private boolean wasBehind;
     private boolean isPresentFlushSlow;
     private boolean wasLastFlushSlow;
 
+    public SlowFlushDetector(Ticker ticker) {
+        this.ticker = ticker;
+    }
+
     public boolean detectSlowFlush(long flushIndex, long lastIndex) {
+        long nowNanos = ticker.read();
         if (flushIndex != previousIndex) {
             wasLastFlushSlow = isPresentFlushSlow;
         }
-        isPresentFlushSlow = flushIndex == previousIndex && wasBehind && flushIndex < lastIndex;
+        if (flushIndex != previousIndex || !wasBehind) {
+            flushStartNanos = nowNanos;
+        }
         previousIndex = flushIndex;
         wasBehind = flushIndex < lastIndex;
+        isPresentFlushSlow = wasBehind && nowNanos - flushStartNanos >= SLOW_FLUSH_DURATION.toNanos();
         return isPresentFlushSlow || wasLastFlushSlow;
     }
 }

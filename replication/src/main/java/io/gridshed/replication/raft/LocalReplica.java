@@ -120,6 +120,12 @@ final class LocalReplica implements ReplicaView {
         return health;
     }
 
+    void sampleFlush() {
+        if (!hasStopped()) {
+            health.sampleFlush(division);
+        }
+    }
+
     void updateHealth() {
         health.updateHealth(division);
     }

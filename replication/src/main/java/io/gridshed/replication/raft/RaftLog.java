@@ -23,6 +23,7 @@ import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.ProposalTracker;
 import io.gridshed.replication.consensus.QuorumBarrier;
 import io.gridshed.replication.consensus.RestartRule;
+import io.gridshed.replication.consensus.SlowFlushDetector;
 import io.gridshed.replication.consensus.SnapshotSchedule;
 import io.gridshed.replication.consensus.SoleVoterCheck;
 import io.gridshed.replication.consensus.VoteFilter;
@@ -296,6 +297,7 @@ public final class RaftLog implements ReplicatedLog {
         }
         isStarted = true;
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
+        schedulePeriodicTask(timerThread, SlowFlushDetector.SAMPLE_INTERVAL, replica::sampleFlush);
         var supervisor = new LeaderSupervisor(options, replica, peers, transport, () -> {
             var _ = proposeEntry(null);
         });

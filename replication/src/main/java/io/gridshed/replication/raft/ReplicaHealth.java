@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.RaftServer;
 
-/** What keeps this replica from working as a leader. One thread calls {@link #updateHealth}; any thread reads. */
+/** What keeps this replica from working as a leader. One thread updates it; any thread reads. */
 final class ReplicaHealth {
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
@@ -19,7 +19,7 @@ final class ReplicaHealth {
 
     private final StallDetector flushDetector = new StallDetector(FLUSH_TIMEOUT, Ticker.systemTicker());
     private final StallDetector applyDetector = new StallDetector(APPLY_TIMEOUT, Ticker.systemTicker());
-    private final SlowFlushDetector slowFlushDetector = new SlowFlushDetector();
+    private final SlowFlushDetector slowFlushDetector = new SlowFlushDetector(Ticker.systemTicker());
     private final Map<String, BooleanSupplier> checksByDuty = new ConcurrentSkipListMap<>();
     private volatile boolean isStalled;
     private volatile boolean isDiskSlow;
@@ -35,11 +35,15 @@ final class ReplicaHealth {
         boolean isApplyStalled = applyDetector.detectStall(
                 division.getStateMachine().getLastAppliedTermIndex().getIndex(), log.getLastCommittedIndex());
         isStalled = isFlushStalled || isApplyStalled;
-        isDiskSlow = slowFlushDetector.detectSlowFlush(log.getFlushIndex(), log.getNextIndex() - 1);
         failedDuties = checksByDuty.entrySet().stream()
                 .filter(entry -> !entry.getValue().getAsBoolean())
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    void sampleFlush(RaftServer.Division division) {
+        var log = division.getRaftLog();
+        isDiskSlow = slowFlushDetector.detectSlowFlush(log.getFlushIndex(), log.getNextIndex() - 1);
     }
 
     /** Returns whether writing or applying entries makes no progress. */

@@ -101,14 +101,21 @@ class HandoverRuleTest {
     }
 
     @Test
-    void countsADiskAsSlowUntilItsNextPromptFlush() {
-        var detector = new SlowFlushDetector();
-        assertThat(detector.detectSlowFlush(5, 5)).isFalse();
-        assertThat(detector.detectSlowFlush(5, 6)).isFalse();
-        assertThat(detector.detectSlowFlush(5, 6)).isTrue();
-        assertThat(detector.detectSlowFlush(6, 6)).isTrue();
-        assertThat(detector.detectSlowFlush(6, 6)).isTrue();
-        assertThat(detector.detectSlowFlush(7, 8)).isFalse();
+    void countsADiskAsSlowUntilItsNextPromptFlushWhateverThePhaseOfTheSamples() {
+        long intervalMillis = SlowFlushDetector.SAMPLE_INTERVAL.toMillis();
+        for (long phaseMillis = 0; phaseMillis < intervalMillis; phaseMillis++) {
+            var detector = new SlowFlushDetector(ticker);
+            assertThat(detector.detectSlowFlush(5, 5)).isFalse();
+            for (long timeMillis = phaseMillis; timeMillis < 2000; timeMillis += intervalMillis) {
+                nowNanos += SlowFlushDetector.SAMPLE_INTERVAL.toNanos();
+                // The first flush takes 250 ms, and the second begins at 1,000 ms and takes 100 ms.
+                long flushIndex = timeMillis < 250 ? 5 : timeMillis < 1100 ? 6 : 7;
+                boolean isSlow = detector.detectSlowFlush(flushIndex, timeMillis < 1000 ? 6 : 7);
+                if (timeMillis >= 250) {
+                    assertThat(isSlow).as("timeMillis=%s", timeMillis).isEqualTo(timeMillis < 1100);
+                }
+            }
+        }
     }
 
     private Optional<String> selectAfterDelay(ReplicaStatus leader, ReplicaStatus... voters) {
