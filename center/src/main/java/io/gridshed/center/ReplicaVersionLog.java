@@ -10,12 +10,11 @@ import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Keeps the result versions in the center's log. */
-record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
+public record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     private static final int AUDIT_BATCH_SIZE = 1000;
 
     @Override
@@ -42,10 +41,10 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     }
 
     @Override
-    public Optional<String> findRequestedMethod(String eventId) {
+    public Optional<MethodChange> findNewestMethodChange(String eventId) {
         // A long detail is truncated, and then is not valid JSON.
         Pattern detailPrefix =
-                Pattern.compile(Pattern.quote("[" + new TextNode(eventId) + ",{\"method\":\"") + "([^\"]+)\"");
+                Pattern.compile("^" + Pattern.quote("[" + new TextNode(eventId) + ",{\"method\":\"") + "([^\"]+)\"");
         int recordCount = replica.readCurrentState(state -> state.getAuditLog().countRecordsUpTo(Long.MAX_VALUE));
         return IntStream.iterate(recordCount, endIndex -> endIndex > 0, endIndex -> endIndex - AUDIT_BATCH_SIZE)
                 .mapToObj(endIndex -> replica.readState(state -> state.getAuditLog()
@@ -53,9 +52,10 @@ record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
                 .flatMap(records -> records.reversed().stream())
                 .filter(record -> record.getAction().equals(METHOD_CHANGE_ACTION)
                         && record.getRefusal().isEmpty())
-                .map(record -> detailPrefix.matcher(record.getDetail()))
-                .filter(Matcher::lookingAt)
-                .map(matcher -> matcher.group(1))
+                .flatMap(record -> detailPrefix
+                        .matcher(record.getDetail())
+                        .results()
+                        .map(match -> new MethodChange(match.group(1), record.getSequence())))
                 .findFirst();
     }
 

@@ -3,6 +3,7 @@ package io.gridshed.center;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.results.VersionLog;
@@ -17,6 +18,7 @@ import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.SystemTimeSource;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -38,9 +40,12 @@ class ReplicaVersionLogTest {
         }
         var log = new ReplicaVersionLog(replica);
 
-        assertThat(log.findRequestedMethod("E1")).contains("control_group");
-        assertThat(log.findRequestedMethod("E10")).contains("pjm_4_of_5");
-        assertThat(log.findRequestedMethod("E2")).isEmpty();
+        assertThat(log.findNewestMethodChange("E1").map(VersionLog.MethodChange::method))
+                .contains("control_group");
+        assertThat(log.findNewestMethodChange("E10").map(VersionLog.MethodChange::method))
+                .contains("pjm_4_of_5");
+        assertThat(log.findNewestMethodChange("E2").map(VersionLog.MethodChange::method))
+                .isEmpty();
     }
 
     @Test
@@ -48,7 +53,8 @@ class ReplicaVersionLogTest {
         requestChange("key-a", "E1", "average_10", Optional::empty);
         requestChange("key-b", "x".repeat(2100), "control_group", Optional::empty);
 
-        assertThat(new ReplicaVersionLog(replica).findRequestedMethod("E1")).contains("average_10");
+        assertThat(new ReplicaVersionLog(replica).findNewestMethodChange("E1").map(VersionLog.MethodChange::method))
+                .contains("average_10");
     }
 
     @Test
@@ -60,11 +66,33 @@ class ReplicaVersionLogTest {
                 .hasMessageContaining("region=north failed");
         assertThatThrownBy(() -> requestChange("key-b", "E1", "average_10", Optional::empty))
                 .hasMessageContaining("region=north failed");
-        assertThat(new ReplicaVersionLog(replica).findRequestedMethod("E1")).contains("control_group");
+        assertThat(new ReplicaVersionLog(replica).findNewestMethodChange("E1").map(VersionLog.MethodChange::method))
+                .contains("control_group");
     }
 
-    private void requestChange(String key, String eventId, String method, Supplier<Optional<Refusal>> findRefusal) {
-        new AuditService(replica)
+    @Test
+    void refusesAnotherChangeUnderTheSameKey() {
+        requestChange("key-a", "E1", "control_group", Optional::empty);
+
+        assertThatThrownBy(() -> requestChange("key-a", "E1", "average_10", Optional::empty))
+                .hasMessageContaining("'key-a' was used for a different request");
+    }
+
+    @Test
+    void reportsTheReplayOfAChangeThatRelease020Recorded() {
+        var arguments = List.of("E1", new MethodChangeRequest("average_10", "Tariff", true));
+        String content = Mappers.JSON
+                .valueToTree(List.of("operator", VersionLog.METHOD_CHANGE_ACTION, arguments))
+                .toString();
+        String legacyRequestId = "key-a/" + Hashing.sha256().hashString(content, StandardCharsets.UTF_8);
+
+        assertThat(requestChange(legacyRequestId, "E1", "average_10", Optional::empty))
+                .isTrue();
+        assertThat(requestChange("key-a", "E1", "average_10", Optional::empty)).isFalse();
+    }
+
+    private boolean requestChange(String key, String eventId, String method, Supplier<Optional<Refusal>> findRefusal) {
+        return new AuditService(replica)
                 .recordRequest(
                         new Caller("operator", key),
                         VersionLog.METHOD_CHANGE_ACTION,

@@ -30,6 +30,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -109,13 +110,18 @@ public final class CenterReadings {
                 delivery.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.");
                 return;
             }
-            String fileHash = body.hash().toString();
-            audit.recordRequest(
-                    caller,
-                    reason == null ? "import_readings" : "correct_readings",
-                    reason == null
-                            ? List.of(fileName, readingCounts, fileHash)
-                            : List.of(fileName, readingCounts, reason, fileHash));
+            // The arguments identify the request, so they omit the regions, which a move changes before a repetition.
+            List<Object> arguments = new ArrayList<>(List.of(
+                    fileName,
+                    readingCounts.values().stream().mapToLong(Long::longValue).sum()));
+            if (reason != null) {
+                arguments.add(reason);
+            }
+            arguments.add(body.hash().toString());
+            for (String name : List.of("time_zone", "date_format", "region")) {
+                request.findQueryParameter(name).ifPresent(value -> arguments.add(name + "=" + value));
+            }
+            audit.recordRequest(caller, reason == null ? "import_readings" : "correct_readings", arguments);
             delivery.storeBatches();
         } finally {
             filePermits.release();
@@ -143,7 +149,7 @@ public final class CenterReadings {
                 });
     }
 
-    /** The identifier covers the content too, so that a reused key cannot make a different correction vanish. */
+    /** The identifier covers the content too, because the region keeps it after a restore of the center has freed the key. */
     private CorrectionRecord createCorrection(ReadingFileBatch batch, Caller caller, String reason) {
         String contentHash = Hashing.sha256()
                 .newHasher()

@@ -168,12 +168,12 @@ public final class CenterResults implements AutoCloseable {
                             .formatted(body.method(), eventId));
         }
         VersionRequest change = VersionRequests.createMethodChange(body, eventId, request.getPrincipal());
-        audit.recordRequest(
+        boolean isAccepted = audit.recordRequest(
                 Caller.fromRequest(request),
                 VersionLog.METHOD_CHANGE_ACTION,
                 List.of(eventId, body),
                 () -> collector.findMethodRefusal(change));
-        return collector.changeMethod(change);
+        return isAccepted ? collector.changeMethod(change) : collector.findEarlierOutcome(change);
     }
 
     private void collectVersions() {

@@ -130,10 +130,13 @@ final class VersionCollector {
 
     /** Applies a change that the audit log has accepted, unless it has accepted a later one to another method. Thread-safe. */
     ResultVersion changeMethod(VersionRequest request) {
-        if (isSuperseded(request)) {
+        VersionLog.MethodChange newest =
+                versions.log().findNewestMethodChange(request.getEventId()).orElseThrow();
+        if (!newest.method().equals(request.getMethod())) {
             return findEarlierOutcome(request);
         }
-        ResultVersion version = requestVersion(request);
+        ResultVersion version = requestVersion(
+                request.toBuilder().setMethodChangeSequence(newest.sequence()).build());
         List<String> unchangedRegions = version.listRegionalManifests().stream()
                 .filter(regional -> !regional.parameters().method().toString().equals(request.getMethod()))
                 .map(RegionalManifest::region)
@@ -145,15 +148,9 @@ final class VersionCollector {
         return version;
     }
 
-    private boolean isSuperseded(VersionRequest request) {
-        return versions.log()
-                .findRequestedMethod(request.getEventId())
-                .filter(method -> !method.equals(request.getMethod()))
-                .isPresent();
-    }
-
     /** Returns the first version with the method of {@code request} in every region, from the one that it published on. */
-    private ResultVersion findEarlierOutcome(VersionRequest request) {
+    ResultVersion findEarlierOutcome(VersionRequest request) {
+        versions.log().awaitBarrier();
         return versions.listVersions(request.getEventId()).stream()
                 .dropWhile(version -> version.listRegionalManifests().stream()
                         .noneMatch(regional -> regional.reason().startsWith(request.getReason())))
@@ -162,7 +159,7 @@ final class VersionCollector {
                                 regional.parameters().method().toString().equals(request.getMethod())))
                 .findFirst()
                 .orElseThrow(() -> ProblemType.REFUSED.createException(
-                        "A later request has superseded the change to method=%s. To change the method again, use a new idempotency key."
+                        "The change to method=%s was superseded or did not complete. To change the method, use a new idempotency key."
                                 .formatted(request.getMethod())));
     }
 

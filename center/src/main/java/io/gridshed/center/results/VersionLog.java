@@ -10,6 +10,9 @@ public interface VersionLog {
     /** The audit action of a change of method. Its arguments are the event and the request. */
     String METHOD_CHANGE_ACTION = "change_result_method";
 
+    /** @param sequence that of the change's audit entry, which also grows across a restore */
+    record MethodChange(String method, long sequence) {}
+
     /** Commits a version, which may be rejected. */
     ResultEntryOutcome appendEntry(EventVersionEntry entry);
 
@@ -21,8 +24,8 @@ public interface VersionLog {
     /** Returns the lowest number that a new version of an accepted event may have. A restore raises it. */
     int getMinVersion(String eventId);
 
-    /** Returns the method of the event's newest accepted change in the audit log. */
-    Optional<String> findRequestedMethod(String eventId);
+    /** Returns the event's newest accepted change of method in the audit log. */
+    Optional<MethodChange> findNewestMethodChange(String eventId);
 
     /** Returns the regions of an accepted event. */
     Optional<List<String>> findRegions(String eventId);

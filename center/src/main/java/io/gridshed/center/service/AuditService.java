@@ -40,18 +40,26 @@ public final class AuditService {
         new RequestRunner(replica).recordAction(principal, action, arguments);
     }
 
-    /** Implements {@link RequestAuditor}. The identifier covers the content, so that a reused key cannot hide an action. */
-    public void recordRequest(Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal) {
+    /** Implements {@link RequestAuditor}. */
+    public boolean recordRequest(
+            Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal) {
         String content = Mappers.JSON
                 .valueToTree(List.of(caller.principal(), action, arguments))
                 .toString();
-        String requestId = caller.requestId() + "/" + Hashing.sha256().hashString(content, UTF_8);
+        // Release 0.2.0 appended the hash of the content to the key.
+        String legacyRequestId = caller.requestId() + "/" + Hashing.sha256().hashString(content, UTF_8);
+        boolean isLegacy =
+                replica.readState(state -> state.findDecision(legacyRequestId)).isPresent();
         new RequestRunner(replica)
                 .commitRequest(
-                        new Caller(caller.principal(), requestId, caller.tokenId()), action, arguments, request -> {
+                        isLegacy ? new Caller(caller.principal(), legacyRequestId, caller.tokenId()) : caller,
+                        action,
+                        arguments,
+                        request -> {
                             request.setIsRepeatable(true);
                             findRefusal.get().ifPresent(request::setRefusal);
                         });
+        return !isLegacy;
     }
 
     /** The cursor is the sequence of the last record that was read, which a restore may have lost. */

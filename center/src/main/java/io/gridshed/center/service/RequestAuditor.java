@@ -8,15 +8,16 @@ import java.util.function.Supplier;
 @FunctionalInterface
 public interface RequestAuditor {
     /**
-     * Adds no entry if one with the same caller, action and arguments exists.
+     * Adds no entry for a repetition, and throws if the caller's key belongs to another request.
      *
      * @param arguments a JSON-serializable value
      * @param findRefusal is not called for a repetition. Its refusal is recorded in the entry, and thrown for the request and each repetition.
+     * @return false if the request repeats one that release 0.2.0 recorded. Such an entry does not say whether it was refused.
      */
-    void recordRequest(Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal);
+    boolean recordRequest(Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal);
 
     /** Records a request that has no precondition. */
     default void recordRequest(Caller caller, String action, Object arguments) {
-        recordRequest(caller, action, arguments, Optional::empty);
+        var _ = recordRequest(caller, action, arguments, Optional::empty);
     }
 }

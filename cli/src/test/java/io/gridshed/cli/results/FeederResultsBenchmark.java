@@ -72,7 +72,7 @@ final class FeederResultsBenchmark {
         }
 
         @Override
-        public Optional<String> findRequestedMethod(String eventId) {
+        public Optional<MethodChange> findNewestMethodChange(String eventId) {
             return Optional.empty();
         }
 
@@ -174,7 +174,7 @@ final class FeederResultsBenchmark {
     private static ReplicatedLog startCenterNode(NodeContext context, ResultVersionChains chains, Closer closer)
             throws IOException {
         ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains), closer);
-        closer.register(CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _) -> {})::close);
+        closer.register(CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _) -> true)::close);
         return log;
     }
 

@@ -5,20 +5,22 @@ import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.Closer;
+import io.gridshed.center.ReplicaVersionLog;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.results.VersionLog;
+import io.gridshed.center.service.AuditService;
 import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.http.Page;
-import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
@@ -29,12 +31,14 @@ import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.http.HttpServer;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,9 +52,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The result subsystems of a center and its regions, in one process, connected by real RPC and HTTP. */
 final class ResultCluster implements AutoCloseable {
@@ -63,11 +64,13 @@ final class ResultCluster implements AutoCloseable {
     final ClusterDirectory directory;
     final List<SimulatedRegion> regions = new ArrayList<>();
     final ResultsClient client;
-    final List<String> auditEntries = new CopyOnWriteArrayList<>();
     /** Runs on a request's thread, after it has read the newest change of method. */
     volatile Runnable afterMethodLookup = () -> {};
 
     private final Path dataDirectory;
+    private final CenterStateMachine auditStateMachine = new CenterStateMachine(new ResultVersionChains());
+    private final CenterReplica auditReplica = CenterReplica.createReplica(
+            auditStateMachine, new InMemoryLog(auditStateMachine), SystemTimeSource.INSTANCE, List.of());
     private final Closer closer = Closer.create();
     private final Map<String, Closer> closersByRegion = new HashMap<>();
 
@@ -150,6 +153,12 @@ final class ResultCluster implements AutoCloseable {
         }
     }
 
+    List<String> listAuditEntries() {
+        return auditReplica.readState(state -> state.getAuditLog().listRecords(0, 1000)).stream()
+                .map(record -> record.getAction() + " " + record.getDetail())
+                .toList();
+    }
+
     /** Runs {@code gridshed results} with these arguments against the cluster. */
     CommandOutput runResultsCommand(Object... arguments) {
         return CommandOutput.runCommand(ObjectArrays.concat(
@@ -186,25 +195,12 @@ final class ResultCluster implements AutoCloseable {
     private void startCenter(List<String> regionNames) {
         NodeContext context = openContext(ClusterConfig.CENTER);
         ResultVersionChains chains = new ResultVersionChains();
-        Set<String> requestIds = ConcurrentHashMap.newKeySet();
-        Map<String, String> requestedMethods = new ConcurrentHashMap<>();
         CenterResults results = CenterResults.startResults(
                 context,
-                new MemoryVersionLog(chains, regionNames, requestedMethods, () -> afterMethodLookup.run()),
+                new MemoryVersionLog(
+                        chains, regionNames, new ReplicaVersionLog(auditReplica), () -> afterMethodLookup.run()),
                 chains,
-                (caller, action, arguments, findRefusal) -> {
-                    if (requestIds.contains(caller.requestId())) {
-                        return;
-                    }
-                    findRefusal.get().ifPresent(refusal -> {
-                        throw ProblemType.REFUSED.createException(refusal.getDetail());
-                    });
-                    requestIds.add(caller.requestId());
-                    auditEntries.add(action + " " + arguments);
-                    if (arguments instanceof List<?> values && values.getLast() instanceof MethodChangeRequest change) {
-                        requestedMethods.put(values.getFirst().toString(), change.method());
-                    }
-                });
+                new AuditService(auditReplica)::recordRequest);
         closer.register(results::close);
         List<Route> routes = new ArrayList<>(results.getRoutes());
         routes.add(Route.defineRoute("GET", "/v1/events", Permission.READ_EVENTS, "List one event, which has no result")
@@ -227,10 +223,7 @@ final class ResultCluster implements AutoCloseable {
 
     /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
     private record MemoryVersionLog(
-            ResultVersionChains chains,
-            List<String> regionNames,
-            Map<String, String> requestedMethods,
-            Runnable afterMethodLookup)
+            ResultVersionChains chains, List<String> regionNames, VersionLog auditedLog, Runnable afterMethodLookup)
             implements VersionLog {
         @Override
         public synchronized ResultEntryOutcome appendEntry(EventVersionEntry entry) {
@@ -253,10 +246,10 @@ final class ResultCluster implements AutoCloseable {
         }
 
         @Override
-        public Optional<String> findRequestedMethod(String eventId) {
-            Optional<String> method = Optional.ofNullable(requestedMethods.get(eventId));
+        public Optional<MethodChange> findNewestMethodChange(String eventId) {
+            Optional<MethodChange> change = auditedLog.findNewestMethodChange(eventId);
             afterMethodLookup.run();
-            return method;
+            return change;
         }
 
         @Override

@@ -91,7 +91,7 @@ class ResultFiguresTest {
         assertThat(cluster.client.changeMethod("E1", change).event().manifest().totals())
                 .isEqualTo(viewTotals)
                 .isNotEqualTo(withHistory.event().manifest().totals());
-        assertThat(cluster.auditEntries.getLast()).contains("change_result_method", "E1", "average_10", "tariff");
+        assertThat(cluster.listAuditEntries().getLast()).contains("change_result_method", "E1", "average_10", "tariff");
     }
 
     @Test

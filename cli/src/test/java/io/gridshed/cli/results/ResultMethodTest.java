@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What published results say about their coverage, their ramps and their method. */
 class ResultMethodTest extends OneRegionFixture {
@@ -176,9 +175,6 @@ class ResultMethodTest extends OneRegionFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A change of method that is delayed after its last check overwrites a later change in the region",
-            withExceptions = AssertionError.class)
     void keepsTheLaterOfTwoOverlappingChangesOfMethod() {
         cluster.runEvent(ResultCluster.createReadings());
         var hasLaterChangeStarted = new AtomicBoolean();
@@ -192,7 +188,7 @@ class ResultMethodTest extends OneRegionFixture {
         var _ = catchThrowable(
                 () -> cluster.client.changeMethod("E1", new MethodChangeRequest("average_10", "Earlier", true)));
 
-        checkState(cluster.auditEntries.size() == 2, "audit_entries=%s", cluster.auditEntries);
+        checkState(cluster.listAuditEntries().size() == 2, "audit_entries=%s", cluster.listAuditEntries());
         assertThat(cluster.client
                         .requestVersion("E1")
                         .listRegionalManifests()

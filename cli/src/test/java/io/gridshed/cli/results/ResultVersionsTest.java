@@ -316,7 +316,10 @@ class ResultVersionsTest {
 
         cluster.client.requestVersion("E1", new ResultRequest(null, "Dispute 17"));
 
-        assertThat(cluster.auditEntries).singleElement().asString().contains("request_results", "E1", "Dispute 17");
+        assertThat(cluster.listAuditEntries())
+                .singleElement()
+                .asString()
+                .contains("request_results", "E1", "Dispute 17");
     }
 
     /**

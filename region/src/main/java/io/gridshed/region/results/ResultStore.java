@@ -37,6 +37,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /**
@@ -60,6 +61,7 @@ public final class ResultStore implements ResultState, RetentionPins {
     private final Map<String, ImmutableList<PublishedVersion>> versionsByEventId = new ConcurrentHashMap<>();
     private volatile ImmutableRangeSet<Long> retainedMillis = ImmutableRangeSet.of();
     private volatile long releasedBeforeMillis;
+    private final Map<String, Long> methodChangeSequences = new ConcurrentSkipListMap<>();
     private final List<PublishedVersion> versionsInLogOrder = new ArrayList<>();
     private final NavigableMap<Integer, AddPart> openParts = new TreeMap<>();
     private long openAttemptId;
@@ -84,6 +86,11 @@ public final class ResultStore implements ResultState, RetentionPins {
     @Override
     public boolean isPinned(long startMillis, long endMillis) {
         return retainedMillis.intersects(Range.closedOpen(startMillis, endMillis));
+    }
+
+    /** Returns the highest sequence with which an attempt has begun to change the event's method, or 0. */
+    long getMethodChangeSequence(String eventId) {
+        return methodChangeSequences.getOrDefault(eventId, 0L);
     }
 
     long getReleasedBeforeMillis() {
@@ -119,6 +126,7 @@ public final class ResultStore implements ResultState, RetentionPins {
             String rejection = switch (entry.getKindCase()) {
                 case BEGIN_ATTEMPT -> {
                     replaceAttempt(index);
+                    raiseMethodChangeSequences(entry.getBeginAttempt().getMethodChangeSequencesMap());
                     retainedMillis = retainedMillis.union(
                             convertRanges(entry.getBeginAttempt().getInputRangesList()));
                     yield "";
@@ -145,6 +153,7 @@ public final class ResultStore implements ResultState, RetentionPins {
         RegionResultSnapshot.Builder state = RegionResultSnapshot.newBuilder()
                 .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
                 .setAttemptId(openAttemptId)
+                .putAllMethodChangeSequences(methodChangeSequences)
                 .setReleasedBeforeMillis(releasedBeforeMillis);
         for (Range<Long> range : retainedMillis.asRanges()) {
             state.addRetainedRangesBuilder()
@@ -183,6 +192,7 @@ public final class ResultStore implements ResultState, RetentionPins {
         }
         releasedBeforeMillis = state.getReleasedBeforeMillis();
         retainedMillis = convertRanges(state.getRetainedRangesList());
+        raiseMethodChangeSequences(state.getMethodChangeSequencesMap());
         replaceAttempt(state.getAttemptId());
         try (InputStream input =
                 new BufferedInputStream(Files.newInputStream(snapshotDirectory.resolve(OPEN_PARTS_FILE)))) {
@@ -190,6 +200,10 @@ public final class ResultStore implements ResultState, RetentionPins {
                 openParts.put(part.getPartIndex(), part);
             }
         }
+    }
+
+    private void raiseMethodChangeSequences(Map<String, Long> sequences) {
+        sequences.forEach((eventId, sequence) -> methodChangeSequences.merge(eventId, sequence, Math::max));
     }
 
     private void replaceAttempt(long attemptId) {

@@ -199,10 +199,7 @@ final class VersionPublisher implements AutoCloseable {
         ResultStage stage = determineStage(requested, previousManifest);
 
         // Retention cannot remove the inputs once this entry has applied, so availability is checked afterwards.
-        long attemptId = appendEntry(RegionResultEntry.newBuilder()
-                        .setBeginAttempt(
-                                BeginAttempt.newBuilder().addAllInputRanges(StoredReadings.listInputRanges(requested))))
-                .join();
+        long attemptId = beginAttempt(request, requested);
         StoredReadings readings = new StoredReadings(source, attemptId, requested)
                 .limitToRetained(previousManifest == null ? null : previousManifest.parameters());
         VerificationParameters parameters = readings.parameters();
@@ -243,6 +240,24 @@ final class VersionPublisher implements AutoCloseable {
                 content.summary().summarizeIntervals(),
                 cut.findLostPeriod());
         return commitVersion(manifest, parts.commitParts(content.controlSums()));
+    }
+
+    /** Returns the attempt's identifier. A change of method records its sequence even if it publishes no version. */
+    private long beginAttempt(VersionRequest request, VerificationParameters parameters) {
+        var attempt = BeginAttempt.newBuilder().addAllInputRanges(StoredReadings.listInputRanges(parameters));
+        long sequence = request.getMethodChangeSequence();
+        if (sequence != 0) {
+            attempt.putMethodChangeSequences(request.getEventId(), sequence);
+        }
+        long attemptId = appendEntry(RegionResultEntry.newBuilder().setBeginAttempt(attempt))
+                .join();
+        if (sequence != 0 && sequence < store.getMethodChangeSequence(request.getEventId())) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("A later request has superseded the change of event_id=%s to method=%s"
+                            .formatted(request.getEventId(), request.getMethod()))
+                    .asRuntimeException();
+        }
+        return attemptId;
     }
 
     private BaselineMethod selectMethod(VersionRequest request, @Nullable RegionalManifest previous) {
