@@ -13,6 +13,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -35,6 +37,12 @@ import org.roaringbitmap.RoaringBitmap;
 public final class EventParticipants {
     /** The stratum of a selected device that was not a candidate of the first round. It has no controls. */
     private static final int NO_STRATUM = -1;
+
+    /** Readers of results may not learn who is exempt. The other causes keep that from following by elimination. */
+    private static final Set<AssignmentCause> UNDISCLOSED_CAUSES = Set.of(
+            AssignmentCause.ASSIGNMENT_CAUSE_EXEMPTION,
+            AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT,
+            AssignmentCause.ASSIGNMENT_CAUSE_ROUND);
 
     private record Command(RoaringBitmap devices, String description) {}
 
@@ -86,7 +94,9 @@ public final class EventParticipants {
         List<Command> commands = new ArrayList<>();
         for (AssignmentChange change : event.changes()) {
             String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
-            String cause = AssignmentChange.formatCause(change.cause());
+            String cause = UNDISCLOSED_CAUSES.contains(change.cause())
+                    ? "undisclosed"
+                    : AssignmentChange.formatCause(change.cause());
             commands.add(new Command(change.addedDevices(), "curtail" + position));
             commands.add(new Command(change.releasedDevices(), "release:" + cause + position));
         }

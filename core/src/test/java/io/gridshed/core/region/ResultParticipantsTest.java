@@ -73,10 +73,6 @@ class ResultParticipantsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Result rows name an exemption as a release's cause, also to the role settlement, which may not read exemptions",
-            withExceptions = AssertionError.class)
     void omitsAnExemptionFromTheCommandsOfAResultRow() {
         startEvent(createTimedSpec("A", 0, 10));
         region.advanceTo(toMillis(4));
