@@ -162,7 +162,7 @@ class ReadingsCommandTest {
     }
 
     @Test
-    void auditsARepeatedCorrectionOnceAndAnotherFileUnderItsKeyAgain() throws IOException {
+    void auditsARepeatedCorrectionOnceAndRefusesAnotherFileUnderItsKey() throws IOException {
         String[] command = {"readings", "correct", "--reason=replaced meter", "--idempotency-key=k2"};
 
         assertThat(sendFile(HEADER + formatRow("d", 0, "5"), command).exitStatus())
@@ -171,10 +171,10 @@ class ReadingsCommandTest {
                 .isZero();
         assertThat(countAuditEntries("replaced meter")).isEqualTo(1);
 
-        assertThat(sendFile(HEADER + formatRow("d", 0, "6"), command).exitStatus())
-                .isZero();
-        assertThat(readValues("d")).containsExactly(6, null, null);
-        assertThat(countAuditEntries("replaced meter")).isEqualTo(2);
+        assertThat(sendFile(HEADER + formatRow("d", 0, "6"), command).output())
+                .contains("'k2' was used for a different request");
+        assertThat(readValues("d")).containsExactly(5, null, null);
+        assertThat(countAuditEntries("replaced meter")).isEqualTo(1);
     }
 
     @Test

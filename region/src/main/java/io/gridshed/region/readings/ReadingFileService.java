@@ -60,8 +60,25 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             comparison
                     .getImportedBatches()
                     .forEach(batch -> sink.submitWithoutDelay(batch).join());
+            if (comparison.getReply().getCountedCount() > 0) {
+                return subtractLostRows(
+                        comparison.getReply(), compareRuns(request, runs).getReply());
+            }
         }
         return comparison.getReply();
+    }
+
+    /** An upload can commit between the comparison and the import. Its rows are the additional conflicts afterwards. */
+    private static ReadingFileReply subtractLostRows(ReadingFileReply before, ReadingFileReply after) {
+        long lostCount = Math.min(before.getCountedCount(), after.getConflictCount() - before.getConflictCount());
+        return lostCount <= 0
+                ? before
+                : before.toBuilder()
+                        .setCountedCount(before.getCountedCount() - lostCount)
+                        .setConflictCount(before.getConflictCount() + lostCount)
+                        .clearProblems()
+                        .addAllProblems(after.getProblemsList())
+                        .build();
     }
 
     private FileComparison compareRuns(ReadingFileBatch request, List<FileRun> runs) {

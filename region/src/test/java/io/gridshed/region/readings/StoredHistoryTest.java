@@ -29,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When meters are surveyed, and how late readings can be corrected. */
 class StoredHistoryTest {
@@ -115,10 +114,6 @@ class StoredHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "An import compares its rows with the store before it appends them, and misses an upload in between",
-            withExceptions = AssertionError.class)
     void doesNotCountAnImportedRowThatLosesToAConcurrentUpload() {
         var delayedSink = new LogReadingSink(
                 entry -> {
@@ -139,6 +134,8 @@ class StoredHistoryTest {
         var query = new ReadingQuery(log.readBarrier().join(), 0, 1, toMillis(0), toMillis(1));
         checkState(readings.readBlock(query).getEnergyWattHours(0, 0) == 50, "The upload did not commit first");
         assertThat(reply.getCountedCount()).isZero();
+        assertThat(reply.getConflictCount()).isOne();
+        assertThat(reply.getProblemsList()).singleElement().asString().contains("77 Wh", "50 Wh");
     }
 
     private ReadingFileReply correctReading(int interval) {
