@@ -75,7 +75,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -161,9 +160,6 @@ class ReconciliationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An overloaded region among several named ones causes a final refusal as cut off",
-            withExceptions = AssertionError.class)
     void acceptsTheReplayOfAnEventForTwoRegionsAfterOneWasOverloaded() {
         var request = EventRequest.createRequest(
                 "E1",

@@ -60,7 +60,9 @@ final class EventDeliverer {
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
         EventDelivered.Builder delivered = EventDelivered.newBuilder();
         if (delivery.spec().getIsCancelled()) {
-            delivered.setCancelRampMillis(delivery.spec().getCancelRampMillis());
+            delivered
+                    .setCancelRampMillis(delivery.spec().getCancelRampMillis())
+                    .setCancelHardEndMillis(response.getCancelHardEndMillis());
         }
         replica.appendEntry(CenterEntry.newBuilder()
                 .setEventDelivered(delivered

@@ -5,6 +5,7 @@ import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.AuditEntry;
+import io.gridshed.core.center.AuditLog;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.AuditRecord;
@@ -37,9 +38,12 @@ record AuditSubjects(
                 devices.or(Bitmaps.decodeBitmap(decision.getSubjectDevices()));
             });
         } else {
-            // The detail of a region's action is the list of its events or exemptions.
+            // The detail of a region's action starts with the list of its events or exemptions.
+            String ids = Splitter.on(AuditLog.REASON_SEPARATOR)
+                    .splitToList(record.getDetail())
+                    .getFirst();
             (AuditEntry.isExemptionAction(record.getAction()) ? restrictionIds : eventIds)
-                    .addAll(Splitter.on(' ').splitToList(record.getDetail()));
+                    .addAll(Splitter.on(' ').splitToList(ids));
         }
         return new AuditSubjects(
                 eventIds.stream()

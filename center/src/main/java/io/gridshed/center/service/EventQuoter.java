@@ -88,6 +88,15 @@ public final class EventQuoter {
         }
         RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
         List<String> expectedRegions = request.expectedRegions();
+        // Overload never causes a refusal, which would be final for the key.
+        boolean requiresEveryRegion =
+                quotes.byRegion().isEmpty() || draft.getNamedRegionsCount() > 0 || hasLabels(draft.getScope());
+        if (quotes.overloadedRegions().stream()
+                .anyMatch(region ->
+                        requiresEveryRegion || (expectedRegions != null && expectedRegions.contains(region)))) {
+            throw ProblemType.UNAVAILABLE.createException("regions=" + quotes.overloadedRegions()
+                    + " are reachable, but too busy to quote. Repeat the request.");
+        }
         if (expectedRegions != null
                 && !Set.copyOf(expectedRegions).equals(quotes.byRegion().keySet())) {
             operation.setRefusal(RequestRunner.createRefusal(
@@ -270,7 +279,7 @@ public final class EventQuoter {
         return new ScopeResolution(regions, errors.stream().findFirst());
     }
 
-    /** Gives an overloaded region a second timeout. Overload never causes a refusal, which would be final for the key. */
+    /** Gives an overloaded region a second timeout. */
     private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
         EventSpec spec = EventTable.createSpec(
                 draft,
@@ -278,18 +287,13 @@ public final class EventQuoter {
                         .setRevision(1)
                         .setWatts(draft.getTargetWatts())
                         .build());
-        RegionLinks.Answers<CapacityQuote> quotes = links.callRegions(
+        return links.callRegions(
                 regions,
                 link -> link.fetchQuote(spec)
                         .exceptionallyCompose(
                                 failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
                                         ? link.fetchQuote(spec)
                                         : CompletableFuture.failedFuture(failure)));
-        if (quotes.byRegion().isEmpty() && !quotes.overloadedRegions().isEmpty()) {
-            throw ProblemType.UNAVAILABLE.createException("regions=" + quotes.overloadedRegions()
-                    + " are reachable, but too busy to quote. Repeat the request.");
-        }
-        return quotes;
     }
 
     private EventPreview.Region describeQuote(String region, EventScope scope, CapacityQuote quote, long shareWatts) {

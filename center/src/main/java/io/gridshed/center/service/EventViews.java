@@ -107,6 +107,9 @@ final class EventViews {
         long hardEndMillis = EventTable.computeScheduledHardEndMillis(event);
         // The node that took the cancel may have had a clock that was ahead of this one.
         boolean isCancelled = (event.getIsCancelled() && Math.min(event.getCancelMillis(), nowMillis) < hardEndMillis)
+                || event.getSharesMap().values().stream()
+                        .anyMatch(share ->
+                                share.getCancelHardEndMillis() != 0 && share.getCancelHardEndMillis() < hardEndMillis)
                 || EventTable.isCancelledInEveryRegion(event);
         return isCancelled
                 ? EventState.CANCELLED

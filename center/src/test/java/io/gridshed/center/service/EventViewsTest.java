@@ -6,7 +6,6 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventViewsTest {
     @Test
@@ -39,7 +38,6 @@ class EventViewsTest {
     }
 
     @Test
-    @ExpectedToFail("A cancel's hard end comes from the clock of the center node that took it, which may be ahead")
     void showsNoHardEndInTheFutureForADeliveredCancelWithoutARamp() {
         long nowMillis = 60_000;
         long steppedMillis = nowMillis + 3_600_000;
@@ -51,6 +49,7 @@ class EventViewsTest {
                                 .setRevision(2)
                                 .setDeliveredRevision(2)
                                 .setAppliedRevision(2)
+                                .setCancelHardEndMillis(nowMillis)
                                 .build())
                 .setIsCancelled(true)
                 .setCancelMillis(steppedMillis)
@@ -58,5 +57,7 @@ class EventViewsTest {
 
         assertThat(EventViews.summarizeEvent(event, nowMillis).hardEnd().toEpochMilli())
                 .isLessThanOrEqualTo(nowMillis);
+        assertThat(EventViews.getState(event.toBuilder().setEndMillis(120_000).build(), 180_000))
+                .isEqualTo(EventState.CANCELLED);
     }
 }

@@ -47,7 +47,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks in Chromium that the console states nothing false after outages, lost responses and concurrent changes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -666,9 +665,6 @@ class ConsoleStateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The center's audit entry of a regional exemption lacks its reason",
-            withExceptions = AssertionError.class)
     void listsTheReasonOfARegionalExemptionInTheCentersAuditLog() {
         DeviceDetails device = cluster.center.getDevice(Population.formatDeviceId(10));
         String key = createKey();

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses a real center and real regions as an operator does. Each test has its own events and devices. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -352,7 +351,6 @@ class OperatorEndToEndTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A region does not record its refusals", withExceptions = AssertionError.class)
     void refusesTheReplayOfACancelThatARegionHasRefused() throws IOException {
         String cancel = "event cancel unknown-at-first --site north --idempotency-key refused-cancel";
         checkState(cluster.runCli(cancel).exitStatus() != 0, "The cancel of an unknown event was accepted");

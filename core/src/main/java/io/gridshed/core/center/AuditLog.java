@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Every operator action in order. Each record's hash covers its fields and the previous record's hash. */
 public final class AuditLog {
+    /** In the detail of a region's action, separates the identifiers of its events or exemptions from its reason. */
+    public static final String REASON_SEPARATOR = " reason=";
+
     private record ActionKey(String site, String requestId, long timeMillis) {
         static ActionKey fromRecord(AuditRecord.Builder record) {
             return new ActionKey(record.getSite(), record.getRequestId(), record.getTimeMillis());

@@ -74,14 +74,20 @@ public final class EventTable {
                     // A region that has refused the newest revision keeps its earlier hard end.
                     boolean hasRefused =
                             share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
-                    long hardEndMillis =
+                    long estimateMillis =
                             hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
-                    return share.getLocalHardEndMillis() == 0
-                            ? hardEndMillis
-                            : Math.min(hardEndMillis, share.getLocalHardEndMillis());
+                    // The estimate of a cancel's hard end comes from a center node's clock, which may be wrong.
+                    long hardEndMillis =
+                            share.getCancelHardEndMillis() == 0 ? estimateMillis : share.getCancelHardEndMillis();
+                    return selectEarlierTime(share.getLocalHardEndMillis(), hardEndMillis);
                 })
                 .max()
                 .orElse(newestMillis);
+    }
+
+    /** @param knownMillis 0 if unknown */
+    private static long selectEarlierTime(long knownMillis, long otherMillis) {
+        return knownMillis == 0 ? otherMillis : Math.min(knownMillis, otherMillis);
     }
 
     /** Returns a bound of the hard end that does not rely on what regions have refused or cancelled. */
@@ -312,6 +318,15 @@ public final class EventTable {
                                     Math.min(share.getHardEndMillis(), nowMillis + delivery.getCancelRampMillis()))
                             .build());
         }
+        if (delivery.getCancelHardEndMillis() != 0) {
+            updateShare(
+                    delivery.getEventId(),
+                    delivery.getRegion(),
+                    share -> share.toBuilder()
+                            .setCancelHardEndMillis(selectEarlierTime(
+                                    share.getCancelHardEndMillis(), delivery.getCancelHardEndMillis()))
+                            .build());
+        }
         // A region follows a cancel even where it accepts no further revision.
         int effectiveRevision =
                 event.getIsCancelled() ? delivery.getDeliveredRevision() : delivery.getAppliedRevision();
@@ -337,10 +352,7 @@ public final class EventTable {
                 region,
                 share -> share.toBuilder()
                         .setIsCancelledLocally(true)
-                        .setLocalHardEndMillis(
-                                share.getLocalHardEndMillis() == 0
-                                        ? hardEndMillis
-                                        : Math.min(hardEndMillis, share.getLocalHardEndMillis()))
+                        .setLocalHardEndMillis(selectEarlierTime(share.getLocalHardEndMillis(), hardEndMillis))
                         .build());
     }
 

@@ -43,6 +43,12 @@ final class LocalActionMerger {
 
     private void applyRecord(String region, LocalAuditRecord record) {
         AuditRecord.Builder audit = describeAction(region, record);
+        String reason = record.getAction().hasAddRestriction()
+                ? record.getAction().getAddRestriction().getReason()
+                : record.getAction().getReason();
+        if (entryVersion >= 4 && !reason.isEmpty()) {
+            audit.setDetail(audit.getDetail() + AuditLog.REASON_SEPARATOR + reason);
+        }
         // A cell that was restored from a backup lists the actions of its predecessor again.
         if (!center.getAuditLog().containsAction(audit)) {
             center.getAuditLog().appendRecord(audit);
@@ -70,7 +76,7 @@ final class LocalActionMerger {
                                 .addAllDeviceIds(record.getDeviceIdsList())
                                 .addAllHomeIds(record.getHomeIdsList())
                                 .build());
-            case RECORDED_ACTION, ACTION_NOT_SET -> {}
+            case RECORDED_ACTION, REFUSED_ACTION, ACTION_NOT_SET -> {}
         }
     }
 
@@ -107,6 +113,9 @@ final class LocalActionMerger {
             case RECORDED_ACTION ->
                 audit.setAction(action.getRecordedAction().getName())
                         .setDetail(action.getRecordedAction().getDetail());
+            case REFUSED_ACTION ->
+                audit.setAction(action.getRefusedAction().getName())
+                        .setRefusal(action.getRefusedAction().getDetail());
             case ACTION_NOT_SET -> audit.setAction("unknown");
         };
     }

@@ -91,7 +91,7 @@ final class LocalActionApplier {
                 data.restrictions
                         .findRestriction(action.getNarrowRestrictionId())
                         .ifPresent(active -> uncoverOwnedDevices(active, record));
-            case RECORDED_ACTION -> {}
+            case RECORDED_ACTION, REFUSED_ACTION -> {}
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         return data.auditLog.appendRecord(record);

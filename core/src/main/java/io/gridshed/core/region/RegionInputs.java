@@ -198,7 +198,7 @@ public final class RegionInputs {
                 checkDuration("ramp_millis", action.getCancel().getRampMillis());
             }
             case ADD_RESTRICTION -> checkRestriction(action.getAddRestriction());
-            case REMOVE_RESTRICTIONS, RECORDED_ACTION, NARROW_RESTRICTION_ID -> {}
+            case REMOVE_RESTRICTIONS, RECORDED_ACTION, REFUSED_ACTION, NARROW_RESTRICTION_ID -> {}
             case ACTION_NOT_SET -> throw new IllegalArgumentException("The local action is empty");
         }
     }

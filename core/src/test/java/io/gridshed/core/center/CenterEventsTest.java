@@ -113,6 +113,30 @@ class CenterEventsTest {
         assertThat(getHardEndMillis()).isEqualTo(center.nowMillis + 60_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-600_000, 1_800_000})
+    void takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong(long clockErrorMillis) {
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        long rampEndMillis = center.nowMillis + 60_000;
+        center.nowMillis += clockErrorMillis;
+        cancelEvent(60_000);
+
+        for (String region : List.of("north", "south")) {
+            center.applyEntry(CenterEntry.newBuilder()
+                    .setEventDelivered(EventDelivered.newBuilder()
+                            .setEventId("E1")
+                            .setRegion(region)
+                            .setCellId(center.getCell(region).getHeader().getCellId())
+                            .setDeliveredRevision(2)
+                            .setAppliedRevision(2)
+                            .setCancelRampMillis(60_000)
+                            .setCancelHardEndMillis(rampEndMillis)));
+        }
+
+        assertThat(getHardEndMillis()).isEqualTo(rampEndMillis);
+    }
+
     @Test
     void keepsTheHardEndUntilEveryRegionHasTheCancel() {
         long plannedEndMillis = center.nowMillis + HOUR_MILLIS;

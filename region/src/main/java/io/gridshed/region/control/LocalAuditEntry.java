@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * One action taken at a region's own API.
  *
- * @param action {@code cancel}, {@code add_restriction}, {@code remove_restrictions}, or an action on the logs
+ * @param action {@code cancel}, {@code add_restriction}, {@code remove_restrictions}, {@code refused_action}, or an action on the logs
  * @param subjectIds the events or exemptions concerned, or the arguments of an action on the logs as JSON
  * @param previousHash empty in the first entry
  * @param hash covers the whole stored record, {@code previousHash} included
@@ -44,7 +44,7 @@ public record LocalAuditEntry(
             case REMOVE_RESTRICTIONS -> action.getRemoveRestrictions().getRestrictionIdsList();
             case NARROW_RESTRICTION_ID -> List.of(action.getNarrowRestrictionId());
             case RECORDED_ACTION -> List.of(action.getRecordedAction().getDetail());
-            case ACTION_NOT_SET -> List.of();
+            case REFUSED_ACTION, ACTION_NOT_SET -> List.of();
         };
         return new LocalAuditEntry(
                 record.getSequence(),
@@ -58,9 +58,13 @@ public record LocalAuditEntry(
                 AuditEntry.redactRequestId(
                         action.getRequestId(), !action.hasCancel() && !action.hasRecordedAction(), role),
                 subjectIds,
-                action.hasAddRestriction()
-                        ? redactText.apply(action.getAddRestriction().getReason())
-                        : action.getReason(),
+                switch (action.getActionCase()) {
+                    case ADD_RESTRICTION ->
+                        redactText.apply(action.getAddRestriction().getReason());
+                    case REFUSED_ACTION ->
+                        redactText.apply(action.getRefusedAction().getDetail());
+                    default -> action.getReason();
+                },
                 redactText.apply(
                         HexFormat.of().formatHex(record.getPreviousHash().toByteArray())),
                 redactText.apply(HexFormat.of().formatHex(record.getHash().toByteArray())),

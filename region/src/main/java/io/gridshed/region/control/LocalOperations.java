@@ -1,12 +1,13 @@
 package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
-import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.CenterFence;
@@ -31,6 +32,7 @@ import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RecordedAction;
+import io.gridshed.core.region.proto.RefusedAction;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -46,8 +48,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +60,8 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * What operators can do at a region without the center. Every method blocks.
  *
- * <p>A change takes an {@code action} that has its request identifier and principal. A request that is refused is not
- * logged.
+ * <p>A change takes an {@code action} that has its request identifier and principal. A request with an unknown subject is
+ * logged as refused, so that its replay cannot take effect.
  */
 public final class LocalOperations {
     private final String region;
@@ -75,22 +79,24 @@ public final class LocalOperations {
     /** Refuses an unknown event, so that a mistyped identifier cannot pass for a cancel. */
     public OperationResponse cancelEvent(LocalAction.Builder action, String eventId, CancelRequest request) {
         checkNotRestored();
-        getEvent(eventId);
-        commitCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
+        setCancel(action, LocalCancel.newBuilder().addEventIds(eventId), request);
+        commitChange(action, "cancel_event", () -> findUnknownEvent(eventId));
         return createResponse(
                 action, null, summarizeEvent(state.findEvent(eventId).orElseThrow()), null);
     }
 
     OperationResponse cancelAllEvents(LocalAction.Builder action, CancelRequest request) {
         checkNotRestored();
-        ControlResult result = commitCancel(action, LocalCancel.newBuilder().setIsForAllEvents(true), request);
+        ControlResult result =
+                commitAction(setCancel(action, LocalCancel.newBuilder().setIsForAllEvents(true), request));
         return createResponse(action, "Cancelled event_ids=" + result.getCancelledEventIdsList(), null, null);
     }
 
     public OperationResponse addExemption(LocalAction.Builder action, ExemptionRequest request) {
         checkNotRestored();
-        if (isNewRequest(action)) {
-            checkExemption(request);
+        Instant until = request.until();
+        if (isNewRequest(action) && until != null && until.toEpochMilli() <= control.getRegionTimeMillis()) {
+            throw new InvalidInputException("until=" + until + " is in the past");
         }
         // A rebuilt cell has forgotten the idempotency keys of its predecessor, but not the identifiers that were
         // removed.
@@ -102,20 +108,21 @@ public final class LocalOperations {
                 .filter(LocalAction::hasAddRestriction)
                 .ifPresent(first ->
                         restriction.setRestrictionId(first.getAddRestriction().getRestrictionId()));
-        commitAction(action.setAddRestriction(restriction));
+        commitChange(action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
         return createResponse(action, null, null, restriction.getRestrictionId());
     }
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */
     OperationResponse removeExemption(LocalAction.Builder action, String exemptionId) {
         checkNotRestored();
-        if (isNewRequest(action)
-                && state.findRestrictedDevices(exemptionId)
-                        .map(RoaringBitmap::isEmpty)
-                        .orElse(true)) {
-            throw createNotFound("exemption_id", exemptionId);
-        }
-        commitAction(action.setNarrowRestrictionId(exemptionId));
+        commitChange(
+                action.setNarrowRestrictionId(exemptionId),
+                "remove_exemption",
+                () -> state.findRestrictedDevices(exemptionId)
+                                .map(RoaringBitmap::isEmpty)
+                                .orElse(true)
+                        ? Optional.of(describeUnknownId("exemption_id", exemptionId))
+                        : Optional.empty());
         return createResponse(action, null, null, exemptionId);
     }
 
@@ -225,12 +232,12 @@ public final class LocalOperations {
                         List.of())));
     }
 
-    private void checkExemption(ExemptionRequest request) {
+    private Optional<String> findUnknownSubject(ExemptionRequest request) {
         DeviceRegistry registry = state.getRegistry();
         for (String deviceId : request.deviceIds()) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
             if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwned(deviceIndex)) {
-                throw createNotFound("device_id", deviceId);
+                return Optional.of(describeUnknownId("device_id", deviceId));
             }
         }
         Set<String> knownHomeIds = state.findHomeDevices(request.homeIds()).stream()
@@ -238,33 +245,65 @@ public final class LocalOperations {
                 .collect(Collectors.toSet());
         for (String homeId : request.homeIds()) {
             if (!knownHomeIds.contains(homeId)) {
-                throw createNotFound("home_id", homeId);
+                return Optional.of(describeUnknownId("home_id", homeId));
             }
         }
-        String eventId = request.eventId();
-        if (eventId != null && state.findEvent(eventId).isEmpty()) {
-            throw createNotFound("event_id", eventId);
-        }
-        Instant until = request.until();
-        if (until != null && until.toEpochMilli() <= control.getRegionTimeMillis()) {
-            throw new InvalidInputException("until=" + until + " is in the past");
-        }
+        return Optional.ofNullable(request.eventId()).flatMap(this::findUnknownEvent);
+    }
+
+    private Optional<String> findUnknownEvent(String eventId) {
+        return state.findEvent(eventId).isEmpty()
+                ? Optional.of(describeUnknownId("event_id", eventId))
+                : Optional.empty();
     }
 
     private boolean isNewRequest(LocalAction.Builder action) {
         return state.findAuditRecord(action.getRequestId()).isEmpty();
     }
 
-    private ControlResult commitCancel(LocalAction.Builder action, LocalCancel.Builder cancel, CancelRequest request) {
-        return commitAction(action.setReason(Strings.nullToEmpty(request.reason()))
-                .setCancel(cancel.setRampMillis(request.getRampMillis())));
+    private static LocalAction.Builder setCancel(
+            LocalAction.Builder action, LocalCancel.Builder cancel, CancelRequest request) {
+        return action.setReason(Strings.nullToEmpty(request.reason()))
+                .setCancel(cancel.setRampMillis(request.getRampMillis()));
+    }
+
+    /** Commits {@code action} or, if its subject is unknown, its refusal. */
+    private void commitChange(LocalAction.Builder action, String name, Supplier<Optional<String>> findUnknownSubject) {
+        Optional<String> refusal = isNewRequest(action) ? findUnknownSubject.get() : Optional.empty();
+        ControlResult result = control.applyLocalAction(refusal.map(detail -> createRefusedAction(action, name, detail))
+                        .orElseGet(action::build))
+                .join();
+        if (result.getRejection() == Rejection.REJECTION_UNKNOWN_DEVICE) {
+            result = control.applyLocalAction(createRefusedAction(action, name, result.getDetail()))
+                    .join();
+        }
+        checkDecision(action, result);
+    }
+
+    private static LocalAction createRefusedAction(LocalAction.Builder action, String name, String detail) {
+        return action.clone()
+                .clearReason()
+                .setRefusedAction(RefusedAction.newBuilder()
+                        .setName(name)
+                        .setDetail(detail)
+                        .setFingerprint(computeFingerprint(action)))
+                .build();
+    }
+
+    /** Hashes the encoding, because the log stores an unpaired surrogate as a question mark. */
+    private static ByteString computeFingerprint(LocalAction.Builder action) {
+        return ByteString.copyFrom(Hashing.sha256()
+                .hashBytes(action.clone().clearTokenId().build().toByteArray())
+                .asBytes());
     }
 
     private ControlResult commitAction(LocalAction.Builder action) {
         ControlResult result = control.applyLocalAction(action.build()).join();
-        if (result.getRejection() == Rejection.REJECTION_UNKNOWN_DEVICE) {
-            throw ProblemType.NOT_FOUND.createException(result.getDetail());
-        }
+        checkDecision(action, result);
+        return result;
+    }
+
+    private void checkDecision(LocalAction.Builder action, ControlResult result) {
         if (result.getRejection() == Rejection.REJECTION_TOKEN_REVOKED) {
             throw Authenticator.createRefusal();
         }
@@ -281,14 +320,17 @@ public final class LocalOperations {
             String requestedId = recorded.getCancel().getEventIds(0);
             recorded.getCancelBuilder().clearEventIds().addEventIds(requestedId);
         }
-        // The encodings are compared, because the log stores an unpaired surrogate as a question mark.
-        if (!recorded.build()
-                .toByteString()
-                .equals(action.clone().clearTokenId().build().toByteString())) {
+        ByteString fingerprint = recorded.hasRefusedAction()
+                ? recorded.getRefusedAction().getFingerprint()
+                : computeFingerprint(recorded);
+        if (!fingerprint.equals(computeFingerprint(action))) {
             throw ProblemType.IDEMPOTENCY_KEY_REUSED.createException(
                     "The idempotency key " + action.getRequestId() + " was used for a different request");
         }
-        return result;
+        if (recorded.hasRefusedAction()) {
+            throw ProblemType.NOT_FOUND.createException(
+                    recorded.getRefusedAction().getDetail());
+        }
     }
 
     /**
@@ -305,11 +347,8 @@ public final class LocalOperations {
 
     private RegionEvent readEvent(String eventId) {
         control.startReadBarrier().join();
-        return getEvent(eventId);
-    }
-
-    private RegionEvent getEvent(String eventId) {
-        return state.findEvent(eventId).orElseThrow(() -> createNotFound("event_id", eventId));
+        return state.findEvent(eventId)
+                .orElseThrow(() -> ProblemType.NOT_FOUND.createException(describeUnknownId("event_id", eventId)));
     }
 
     /** The region knows only its own share, which it reports as the target. */
@@ -348,7 +387,7 @@ public final class LocalOperations {
                 List.of());
     }
 
-    private ProblemException createNotFound(String name, String value) {
-        return ProblemType.NOT_FOUND.createException("region=%s has no %s=%s".formatted(region, name, value));
+    private String describeUnknownId(String name, String value) {
+        return "region=%s has no %s=%s".formatted(region, name, value);
     }
 }

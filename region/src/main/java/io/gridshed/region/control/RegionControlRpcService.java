@@ -102,6 +102,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             state.findEvent(spec.getEventId())
                     .ifPresent(event -> response.setAppliedRevision(event.getEffectiveRevision())
                             .setIsCancelledLocally(event.isCancelledLocally())
+                            .setCancelHardEndMillis(spec.getIsCancelled() ? event.getHardEndMillis() : 0)
                             .setPhase(event.getPhase()));
             return response.build();
         });

@@ -85,6 +85,22 @@ class LocalExemptionKeyTest {
         assertThatThrownBy(() -> cancelEvent(control, "E1-2")).hasMessageContaining("different request");
     }
 
+    @Test
+    void keepsARefusalFinalForItsKey() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        assertThatThrownBy(() -> cancelEvent(control, "E1")).hasMessageContaining("has no event_id=E1");
+        control.deliverEvent(createSpec("E1", control.getRegionTimeMillis() + 600_000))
+                .join();
+
+        assertThatThrownBy(() -> cancelEvent(control, "E1")).hasMessageContaining("has no event_id=E1");
+        assertThatThrownBy(() -> exemptDevice(control, "d0")).hasMessageContaining("different request");
+
+        assertThat(control.getState().findEvent("E1").orElseThrow().isRunning()).isTrue();
+        assertThat(control.getState().getLastAuditSequence()).isOne();
+    }
+
     private static RegionObservations createObservations(RegionStateMachine state) {
         return PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
     }

@@ -116,10 +116,6 @@ final class EventRequests extends RequestSource {
 
     /** Checks an event that is cancelled in all of its regions, possibly with a ramp. */
     private void checkHardEnd(String site, EventSummary event) {
-        // The center takes a cancel's time from its own clocks.
-        if (site.equals(CENTER) && cluster.getCenter().stream().anyMatch(server -> server.host.hasSteppedWallClock())) {
-            return;
-        }
         Instant latestEnd = Comparators.max(event.start(), context.getNow())
                 .plusSeconds(MAX_RAMP_SECONDS)
                 .plus(MAX_CLOCK_ERROR);

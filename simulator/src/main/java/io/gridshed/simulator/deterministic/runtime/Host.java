@@ -19,7 +19,6 @@ public final class Host implements TimeSource {
     private final double nanosPerMicro;
     private final Set<Host> unreachableHosts = new HashSet<>();
     private long wallClockErrorMillis;
-    private boolean hasSteppedWallClock;
     private long slownessMicros;
 
     /** @param latencyMicros the mean delay of a message from this host */
@@ -55,11 +54,6 @@ public final class Host implements TimeSource {
 
     public void stepWallClock(long offsetMillis) {
         wallClockErrorMillis += offsetMillis;
-        hasSteppedWallClock = true;
-    }
-
-    public boolean hasSteppedWallClock() {
-        return hasSteppedWallClock;
     }
 
     /** Sets whether messages from this host to {@code destination} are lost. The other direction is unaffected. */
