@@ -85,6 +85,10 @@ final class EventRequests extends RequestSource {
                         .withJson(request));
         if (request.end() != null) {
             model.events.addEnd(change.operation, eventId, request.end());
+            // An operator's end of an OpenADR event holds until its next step, which is then a new dispatch event.
+            if (dispatchEventCounts.contains(eventId)) {
+                recordPossibleDispatchEvent(eventId);
+            }
         }
     }
 

@@ -1,14 +1,10 @@
 package io.gridshed.simulator.deterministic;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.server.registry.RegionViews;
-import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
-import io.gridshed.simulator.history.OperatorRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +19,6 @@ final class OpenAdrRequests extends RequestSource {
     private record Event(String eventId, Instant start) {}
 
     private final List<Event> events = new ArrayList<>();
-    private final Multiset<String> changeCounts = HashMultiset.create();
     private @Nullable String programId;
 
     OpenAdrRequests(Dependencies dependencies) {
@@ -56,7 +51,7 @@ final class OpenAdrRequests extends RequestSource {
         var event = new Event(RegionViews.deriveId("oe-", requestId), context.getNow());
         events.add(event);
         eventIds.add(event.eventId());
-        operator.recordPossibleChange(Description.ofEvent(OperatorRecord.SUBMIT_EVENT, event.eventId(), null));
+        recordPossibleDispatchEvent(event.eventId());
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("POST", BASE_PATH + "/events").withBody(drawDocument(event)),
@@ -66,10 +61,8 @@ final class OpenAdrRequests extends RequestSource {
 
     /** A new priority replaces the dispatch event. */
     private void changeEvent(Event event) {
-        changeCounts.add(event.eventId());
         model.events.addChange(event.eventId(), context.getNowMicros());
-        operator.recordPossibleChange(Description.ofEvent(
-                OperatorRecord.SUBMIT_EVENT, event.eventId() + "-" + (changeCounts.count(event.eventId()) + 1), null));
+        recordPossibleDispatchEvent(event.eventId());
         operator.sendOnce(
                 CENTER,
                 ApiCall.createCall("PUT", EVENT_PATH)
