@@ -26,11 +26,11 @@ import org.roaringbitmap.RoaringBitmap;
  * The two newest versions of the {@link CandidateTable}. The older one serves a round that a presence entry overtook on
  * the way to the log.
  *
- * <p>The apply thread writes; any thread may call {@link #getTable}.
+ * <p>The apply thread writes; any thread may call {@link #getTable} and {@link #findTable}.
  */
 final class CandidateStore {
     private volatile CandidateTable table = CandidateTable.EMPTY;
-    private CandidateTable previousTable = CandidateTable.EMPTY;
+    private volatile CandidateTable previousTable = CandidateTable.EMPTY;
 
     CandidateTable getTable() {
         return table;

@@ -26,9 +26,12 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.RoundBasis;
+import io.gridshed.core.selection.RoundMismatchException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +53,7 @@ public final class RegionStateMachine implements RegionState {
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
     private final ShadowTable shadows = new ShadowView(() -> data);
     private final List<RegionListener> listeners = new CopyOnWriteArrayList<>();
+    private volatile ListedRoundSource listedRoundSource = (_, _) -> Optional.empty();
 
     /** Starts an entry of the current format. */
     public static ControlEntry.Builder createEntry(long timeMillis) {
@@ -287,6 +291,20 @@ public final class RegionStateMachine implements RegionState {
         listeners.add(listener);
     }
 
+    /** Lets this replica pass a round before format version 4, whose proposer may have had a wrong state. */
+    public void setListedRoundSource(ListedRoundSource source) {
+        listedRoundSource = source;
+    }
+
+    /** Returns what {@code compact} is derived from, if it is its event's next round and its table is kept. */
+    public Optional<RoundBasis> findRoundBasis(RoundEntry compact) {
+        return findEvent(compact.getEventId())
+                .filter(event -> event.getRoundNumber() == compact.getPreviousRoundNumber())
+                .flatMap(event -> data.candidates
+                        .findTable(compact.getDerivation().getTableLogIndex())
+                        .map(event::createRoundBasis));
+    }
+
     public RegionHeader getHeader() {
         return data.header;
     }
@@ -398,7 +416,7 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
-            case ROUND -> new RoundApplier(data, context, entry.getRound()).applyRound();
+            case ROUND -> applyRound(context, entry.getRound());
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {
@@ -412,6 +430,20 @@ public final class RegionStateMachine implements RegionState {
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };
+    }
+
+    private ControlResult applyRound(EntryContext context, RoundEntry round) {
+        try {
+            return new RoundApplier(data, context, round).applyRound();
+        } catch (RoundMismatchException mismatch) {
+            // Since version 4, a majority has derived a compact round before it is proposed, so this replica is wrong.
+            if (context.formatVersion() >= 4) {
+                throw mismatch;
+            }
+            RoundEntry listed =
+                    listedRoundSource.findListedRound(context.logIndex(), round).orElseThrow(() -> mismatch);
+            return new RoundApplier(data, context, listed).applyRound();
+        }
     }
 
     private void advanceTime(EntryContext context, boolean isElapsedTimeInDoubt) {

@@ -30,7 +30,7 @@ public final class RoundExpander {
      * Returns {@code compact} with every set listed.
      *
      * @throws IllegalArgumentException if the entry is malformed
-     * @throws IllegalStateException if this node derives other sets than the proposer did. It must stop: applying or
+     * @throws RoundMismatchException if this node derives other sets than the proposer did. Applying its own sets or
      *     rejecting the round could both give a device's sequence number a second meaning.
      */
     public static RoundEntry expandRound(RoundBasis basis, RoundEntry compact) {
@@ -62,15 +62,9 @@ public final class RoundExpander {
                     range.getBoundariesList()));
         }
         int derivedChecksum = checksum.computeValue(added, released);
-        checkState(
-                derivedChecksum == derivation.getChecksum(),
-                "Round %s of event_id=%s has checksum=%s, but this node derives %s from table_log_index=%s. Its state"
-                        + " differs from the proposer's: see \"A node stops at a round's checksum\" in docs/runbooks.md",
-                compact.getPreviousRoundNumber() + 1,
-                compact.getEventId(),
-                derivation.getChecksum(),
-                derivedChecksum,
-                derivation.getTableLogIndex());
+        if (derivedChecksum != derivation.getChecksum()) {
+            throw new RoundMismatchException(compact, derivedChecksum);
+        }
         return round.setAddedDevices(Bitmaps.encodeBitmap(added))
                 .setReleasedDevices(Bitmaps.encodeBitmap(released))
                 .build();

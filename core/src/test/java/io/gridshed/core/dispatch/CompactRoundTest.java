@@ -22,11 +22,12 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.RoundExpander;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class CompactRoundTest {
@@ -173,25 +174,25 @@ class CompactRoundTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A round that was planned from a wrong candidate table halts every correct replica",
-            withExceptions = IllegalStateException.class)
-    void takesACancelAfterTheRoundOfAProposerWithAWrongCandidateTable() {
-        var proposer = new PlannerFixture();
-        proposer.enrollDevices(DEVICE_COUNT, 1);
-        region.enrollDevices(DEVICE_COUNT, 1);
-        // Both tables have the same log index, but only the proposer's has all devices.
-        proposer.advanceRound(DEVICE_COUNT);
-        region.advanceRound(DEVICE_COUNT - 1000);
-        EventSpec.Builder spec = region.createSpec("E1", 20_000, 10);
-        proposer.deliverSpec(spec);
-        region.deliverSpec(spec);
-        region.commitPresence();
+    void listsAnAppliedRoundFromTheHistoryOfItsEvent() {
+        connectDevices(DEVICE_COUNT, 40_000);
+        region.deliverSpec(region.createSpec("E1", 20_000, 10));
+        Map<Long, RoundEntry> plannedRounds = new HashMap<>();
+        Map<Long, RoundEntry> compactRounds = new HashMap<>();
+        for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
+            RoundEntry planned = region.planRound("E1");
+            RoundEntry compact = checkCompaction(planned);
+            assertThat(compact.hasLateDesign()).isEqualTo(roundIndex == 1);
+            region.applyRound(compact);
+            plannedRounds.put(region.state.getAppliedIndex(), planned);
+            compactRounds.put(region.state.getAppliedIndex(), compact);
+            region.advanceRound(DEVICE_COUNT);
+        }
 
-        var _ = applyRound(proposer.compactRound(proposer.planRound("E1")));
-        region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
-
-        assertThat(region.getEvent("E1").getSpec().getIsCancelled()).isTrue();
+        plannedRounds.forEach((logIndex, planned) -> assertThat(listSets(region.getEvent("E1")
+                        .findListedRound(logIndex, compactRounds.get(logIndex))
+                        .orElseThrow()))
+                .isEqualTo(listSets(planned)));
     }
 
     @Test

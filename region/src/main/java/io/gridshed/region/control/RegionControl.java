@@ -37,12 +37,20 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ClockSynchronizer synchronizer;
     private final StatusReader statusReader;
     private final LocalOperations localOperations;
+    private final ListedRoundFetcher roundFetcher;
+    private final RoundConfirmer roundConfirmer;
     private final ZoneId timeZone;
     private final TaskRunner tasks;
     private final RandomGenerator random;
 
     private RegionControl(
-            NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
+            NodeContext context,
+            ReplicatedLog log,
+            RegionStateMachine state,
+            RegionObservations observations,
+            ListedRoundFetcher roundFetcher) {
+        this.roundFetcher = roundFetcher;
+        roundConfirmer = new RoundConfirmer(context, context.runtime()::haltNode);
         this.log = log;
         this.state = state;
         int voterCount = context.config().getVoters(context.node().site()).size();
@@ -63,9 +71,10 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      */
     public static RegionControl startControl(
             NodeContext context, RegionStateMachine state, RegionObservations observations) throws IOException {
-
+        var roundFetcher = new ListedRoundFetcher(context);
+        state.setListedRoundSource(roundFetcher);
         ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
-        var regionControl = new RegionControl(context, log, state, observations);
+        var regionControl = new RegionControl(context, log, state, observations, roundFetcher);
         regionControl.registerMetrics(context);
         log.addLeaderDuty("clock", regionControl::isClockValid);
         regionControl.startTasks();
@@ -74,7 +83,10 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     /** Returns the services for the node's RPC server. */
     public List<BindableService> createServices(CapacityQuoter quoter) {
-        return List.of(new RegionControlRpcService(control, statusReader, quoter, random), synchronizer);
+        return List.of(
+                new RegionControlRpcService(control, statusReader, quoter, random),
+                synchronizer,
+                new RoundService(state, log::readBarrier));
     }
 
     /** Returns the region's own operator API, which works while the center is unreachable. */
@@ -97,6 +109,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     /** Returns whether neither a device nor the running cluster has reached the cell since {@code startMillis}. */
     public boolean isUnreachedSince(long startMillis) {
         return statusReader.isUnreachedSince(startMillis);
+    }
+
+    /** Returns whether a majority of the voters derives the planned sets from {@code compact}. Blocks for up to 2 s. */
+    public boolean confirmRound(RoundEntry compact) throws InterruptedException {
+        return roundConfirmer.confirmRound(compact);
     }
 
     public boolean isTokenRevoked(String tokenId) {
@@ -161,6 +178,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     @Override
     public void close() {
         tasks.close();
+        roundFetcher.close();
         log.close();
     }
 

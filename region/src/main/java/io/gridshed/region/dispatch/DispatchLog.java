@@ -34,6 +34,7 @@ final class DispatchLog {
 
     private final ControlPlane control;
     private final BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor;
+    private final Confirmer confirmer;
     private final TimedWaiter waiter;
     private final Counter failedRoundCounter;
     private final Counter roundByteCounter;
@@ -42,13 +43,21 @@ final class DispatchLog {
     /** The log indexes of the candidate tables from which the rounds on their way to the log were derived. */
     private final Multiset<Long> usedTableIndexes = ConcurrentHashMultiset.create();
 
+    @FunctionalInterface
+    interface Confirmer {
+        /** Returns whether a majority of the voters derives the planned sets from {@code compact}. */
+        boolean confirmRound(RoundEntry compact) throws InterruptedException;
+    }
+
     DispatchLog(
             ControlPlane control,
+            Confirmer confirmer,
             BiFunction<RoundBasis, RoundEntry, RoundEntry> compactor,
             TimedWaiter waiter,
             MeterRegistry metrics) {
         this.compactor = compactor;
         this.control = control;
+        this.confirmer = confirmer;
         this.waiter = waiter;
         failedRoundCounter = Counter.builder("gridshed.dispatch.failed.rounds")
                 .description("Rounds that were rejected or not committed in time")
@@ -57,13 +66,14 @@ final class DispatchLog {
         presenceByteCounter = createByteCounter(metrics, "presence");
     }
 
-    /** Commits {@code planned}, which was planned from {@code event}, in its compact form unless it is small. */
+    /** Commits {@code planned}, which was planned from {@code event}, in its compact form if that is confirmed. */
     void commitRound(RegionEvent event, RoundEntry planned) throws InterruptedException {
         Optional<ControlResult> result;
         CandidateTable table = control.getState().getCandidateTable();
         usedTableIndexes.add(table.logIndex());
         try {
-            result = appendRound(compactAndVerify(event.createRoundBasis(table), planned));
+            RoundEntry compact = compactAndVerify(event.createRoundBasis(table), planned);
+            result = appendRound(compact.hasDerivation() && confirmer.confirmRound(compact) ? compact : planned);
         } finally {
             usedTableIndexes.remove(table.logIndex());
         }

@@ -16,6 +16,7 @@ import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.control.RegionControl;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.Signal;
@@ -68,6 +69,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private RoundScheduler(
             NodeRuntime runtime,
             ControlPlane control,
+            DispatchLog.Confirmer confirmer,
             RegionObservations observations,
             DispatchSettings settings,
             MeterRegistry metrics) {
@@ -81,7 +83,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         planningTimer = Timer.builder("gridshed.dispatch.planning")
                 .description("Time to plan one round")
                 .register(metrics);
-        log = new DispatchLog(control, RoundCompactor::compactRound, runtime.getWaiter(), metrics);
+        log = new DispatchLog(control, confirmer, RoundCompactor::compactRound, runtime.getWaiter(), metrics);
         presence =
                 new PresenceCommitter(control, new ObservedPresence(observations, settings), log, runtime.getWaiter());
     }
@@ -91,19 +93,21 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     }
 
     public static RoundScheduler startScheduler(
-            NodeContext context, ControlPlane control, RegionObservations observations) {
+            NodeContext context, RegionControl control, RegionObservations observations) {
         DispatchSettings settings = readSettings(context);
         new DispatchMetrics(control, context.node().site()).bindTo(context.metrics());
-        return startScheduler(context.runtime(), control, observations, settings, context.metrics());
+        return startScheduler(
+                context.runtime(), control, control::confirmRound, observations, settings, context.metrics());
     }
 
     static RoundScheduler startScheduler(
             NodeRuntime runtime,
             ControlPlane control,
+            DispatchLog.Confirmer confirmer,
             RegionObservations observations,
             DispatchSettings settings,
             MeterRegistry metrics) {
-        var scheduler = new RoundScheduler(runtime, control, observations, settings, metrics);
+        var scheduler = new RoundScheduler(runtime, control, confirmer, observations, settings, metrics);
         control.getState().addListener(new RegionListener() {
             @Override
             public void handleEventChange(RegionEvent event) {

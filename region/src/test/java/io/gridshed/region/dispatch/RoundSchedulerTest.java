@@ -36,6 +36,8 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 class RoundSchedulerTest {
@@ -51,6 +53,7 @@ class RoundSchedulerTest {
 
     private final FailingControlPlane control = new FailingControlPlane();
     private final DeviceObservations observations = new DeviceObservations();
+    private volatile boolean isConfirmed = true;
     private RoundScheduler scheduler;
 
     @BeforeEach
@@ -220,6 +223,7 @@ class RoundSchedulerTest {
         scheduler = RoundScheduler.startScheduler(
                 NodeRuntime.SYSTEM,
                 control,
+                _ -> isConfirmed,
                 new RegionObservations(control.getState(), new DeviceObservations(), _ -> answer.join()),
                 DispatchSettings.DEFAULT,
                 new SimpleMeterRegistry());
@@ -252,6 +256,7 @@ class RoundSchedulerTest {
                 .planRound(getEvent(), START_MILLIS, 1);
         var log = new DispatchLog(
                 control,
+                _ -> isConfirmed,
                 (basis, round) -> {
                     RoundEntry.Builder compact = RoundCompactor.compactRound(basis, round).toBuilder();
                     compact.getDerivationBuilder().getRangesBuilder(0).setBoundaries(0, Long.MAX_VALUE);
@@ -267,10 +272,23 @@ class RoundSchedulerTest {
         assertThat(getEvent().assignedDevices().getCardinality()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void proposesTheCompactFormOnlyIfItIsConfirmed(boolean isRoundConfirmed) {
+        isConfirmed = isRoundConfirmed;
+        recordReports(DEVICE_COUNT);
+        startScheduler();
+        control.applyEntry(control.createEntry().setEventSpec(SPEC));
+
+        assertThat(awaitRound(1).assignedDevices().getCardinality()).isEqualTo(200);
+        assertThat(control.lastRound.hasDerivation()).isEqualTo(isRoundConfirmed);
+    }
+
     private void startScheduler() {
         scheduler = RoundScheduler.startScheduler(
                 NodeRuntime.SYSTEM,
                 control,
+                _ -> isConfirmed,
                 PartitionReader.readWholeRegion(control.getState(), observations, DispatchSettings.DEFAULT),
                 DispatchSettings.DEFAULT,
                 new SimpleMeterRegistry());
@@ -316,6 +334,7 @@ class RoundSchedulerTest {
         final AtomicInteger leaderCheckCount = new AtomicInteger();
         volatile long nowMillis = START_MILLIS;
         volatile boolean isReplacingTables;
+        volatile RoundEntry lastRound;
 
         @Override
         public long getRegionTimeMillis() {
@@ -331,6 +350,7 @@ class RoundSchedulerTest {
         @Override
         @SuppressWarnings("LockNotBeforeTry") // Acquiring the lock is the wait.
         public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
+            lastRound = round;
             if (round.getEventId().equals("routine")) {
                 routineAppendLock.lock();
                 routineAppendLock.unlock();

@@ -38,6 +38,11 @@ final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
+    public void haltNode(RuntimeException cause) {
+        FatalErrors.haltProcess(cause);
+    }
+
+    @Override
     public boolean shouldWarmUp() {
         return true;
     }

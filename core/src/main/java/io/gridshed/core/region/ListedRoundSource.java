@@ -1,0 +1,11 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.Optional;
+
+/** Supplies the listed form of a committed round that this replica cannot derive. */
+@FunctionalInterface
+public interface ListedRoundSource {
+    /** Returns {@code compact} as a replica that derived it has applied it. It runs on the apply thread, and may block. */
+    Optional<RoundEntry> findListedRound(long logIndex, RoundEntry compact);
+}
