@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  *
  * <p>The successor must be strictly less impaired, so leadership stays where it is if all voters have the same fault.
  * It must have been so for {@link #HANDOVER_DELAY}, since voters notice the start and end of a common fault at
- * different times. A handover cannot be undone, so a majority must be able to store its votes in time. Not thread-safe.
+ * different times. An election on slow disks takes longer than most impairments last, so a majority must be able to
+ * store its votes quickly. Not thread-safe.
  */
 public final class HandoverRule {
     static final Duration HANDOVER_DELAY = Duration.ofSeconds(3);
@@ -32,6 +33,8 @@ public final class HandoverRule {
     /** By node id, since when each voter has been less impaired than the leader. */
     private final Map<String, Long> startNanosByCandidate = new HashMap<>();
 
+    private LogPosition previousLastEntry = new LogPosition(0, -1);
+
     /** @param noOpAppender makes every voter flush, without waiting for it. An idle log says nothing about its disks. */
     public HandoverRule(Ticker ticker, Runnable noOpAppender) {
         this.ticker = ticker;
@@ -44,6 +47,13 @@ public final class HandoverRule {
 
     /** Evaluates one round of replies from the other voters. Returns the node id of the successor, if one is due. */
     public Optional<String> selectSuccessor(ReplicaStatus leader, Collection<ReplicaStatus> voters) {
+        // The leader refuses proposals until its successor has its whole log.
+        LogPosition requiredEntry = previousLastEntry;
+        previousLastEntry = LogPosition.getLastEntry(leader);
+        List<String> currentVoterIds = voters.stream()
+                .filter(voter -> LogPosition.getLastEntry(voter).compareTo(requiredEntry) >= 0)
+                .map(ReplicaStatus::getNodeId)
+                .toList();
         List<String> candidateIds = voters.stream()
                 .filter(voter -> BY_IMPAIRMENT.compare(voter, leader) < 0)
                 .sorted(BY_IMPAIRMENT.thenComparing(LogPosition::getLastEntry, Comparator.reverseOrder()))
@@ -57,7 +67,7 @@ public final class HandoverRule {
                 .filter(voter -> !voter.getIsDiskSlow())
                 .map(ReplicaStatus::getNodeId)
                 .toList();
-        if (!isMajority(promptVoterIds, leader)) {
+        if (!Members.isMajority(Members.getVoterSets(leader), promptVoterIds)) {
             return Optional.empty();
         }
         if (isFirstCandidate) {
@@ -65,17 +75,10 @@ public final class HandoverRule {
         }
         return candidateIds.stream()
                 .filter(promptVoterIds::contains)
+                .filter(currentVoterIds::contains)
                 .filter(nodeId ->
                         nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= HANDOVER_DELAY.toNanos())
                 .findFirst();
-    }
-
-    private static boolean isMajority(List<String> nodeIds, ReplicaStatus leader) {
-        return leader.getVoterSetsList().stream()
-                .allMatch(voterSet -> voterSet.getMembersList().stream()
-                                .filter(member -> nodeIds.contains(member.getNodeId()))
-                                .count()
-                        > voterSet.getMembersCount() / 2);
     }
 
     /** Forgets earlier rounds. Call it while this node is no impaired leader, and after each handover. */

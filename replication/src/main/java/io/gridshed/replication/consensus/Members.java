@@ -4,6 +4,7 @@ import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.proto.Member;
 import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.ReplicaStatus;
+import java.util.Collection;
 import java.util.List;
 
 /** Conversions between the members of the peer protocol and of the log interface. */
@@ -30,5 +31,15 @@ public final class Members {
 
     public static List<List<LogPeer>> getVoterSets(ReplicaStatus status) {
         return status.getVoterSetsList().stream().map(Members::toLogPeers).toList();
+    }
+
+    /** Returns whether {@code nodeIds} has a majority of each of {@code voterSets}. */
+    public static boolean isMajority(List<List<LogPeer>> voterSets, Collection<String> nodeIds) {
+        return voterSets.stream()
+                .allMatch(voters -> voters.stream()
+                                .map(LogPeer::nodeId)
+                                .filter(nodeIds::contains)
+                                .count()
+                        > voters.size() / 2);
     }
 }

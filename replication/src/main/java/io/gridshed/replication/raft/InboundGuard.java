@@ -20,6 +20,7 @@ import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
 
 /** Checks each vote request, append and snapshot chunk from a peer before the Raft server sees it. */
 final class InboundGuard extends ForwardingRaftServer {
@@ -28,6 +29,12 @@ final class InboundGuard extends ForwardingRaftServer {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final AtomicReference<Timestamp> leaderContactTime;
+    private final Object voteLock = new Object();
+
+    /** Answers a candidate that repeats its request, without another write. */
+    private @Nullable GrantedVote lastGrantedVote;
+
+    private record GrantedVote(RequestVoteRequestProto request, RequestVoteReplyProto reply) {}
 
     InboundGuard(
             RaftServer server,
@@ -47,14 +54,28 @@ final class InboundGuard extends ForwardingRaftServer {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkAddressee(request.getServerRequest());
+        if (request.getPreVote()) {
+            return decideVote(request);
+        }
+        synchronized (voteLock) {
+            GrantedVote granted = lastGrantedVote;
+            if (granted != null && granted.request().equals(request)) {
+                return granted.reply();
+            }
+            RequestVoteReplyProto reply = decideVote(request);
+            directory.syncVote();
+            if (reply.getServerReply().getSuccess()) {
+                lastGrantedVote = new GrantedVote(request, reply);
+            }
+            return reply;
+        }
+    }
+
+    private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
         voteFilter.checkVote(RatisTypes.toVoteRequest(request));
-        RequestVoteReplyProto reply = isInitializing(getDivision(request.getServerRequest()))
+        return isInitializing(getDivision(request.getServerRequest()))
                 ? voteWhileInitializing(request)
                 : server.requestVote(request);
-        if (!request.getPreVote()) {
-            directory.syncVote();
-        }
-        return reply;
     }
 
     private static boolean isInitializing(Division division) {
@@ -151,12 +172,12 @@ final class InboundGuard extends ForwardingRaftServer {
      * initializing flag, so the flag must follow the replica's own membership. A leader that has restarted its appender
      * sets it even for a full member. And it omits it for an emptied voter, which Ratis shuts down if it stands before it
      * has received the membership, and which would elect itself if an outdated membership names no other voter.
+     * A non-voter keeps the flag: if its stored membership lacked it, Ratis has started it as a follower, which would stand.
      */
     private AppendEntriesRequestProto correctInitializingFlag(AppendEntriesRequestProto request) throws IOException {
         Division division = getDivision(request.getServerRequest());
-        boolean isInitializing =
-                division.getRaftConf().getPeer(server.getId(), RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER) == null
-                        || (isInitializing(division) && !voteFilter.hasReachedBound(getLastEntry(division)));
+        boolean isInitializing = division.getRaftConf().getPeer(server.getId(), RaftPeerRole.FOLLOWER) == null
+                || (isInitializing(division) && !voteFilter.hasReachedBound(getLastEntry(division)));
         return isInitializing == request.getInitializing()
                 ? request
                 : request.toBuilder().setInitializing(isInitializing).build();

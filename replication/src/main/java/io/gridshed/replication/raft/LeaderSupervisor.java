@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.HandoverRule;
+import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.PeerCaller;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
@@ -64,12 +65,7 @@ final class LeaderSupervisor {
         transport.getAppenders().stream()
                 .filter(appender -> appender.getSilence().compareTo(timeout) < 0)
                 .forEach(appender -> nodeIds.add(appender.getFollowerId().toString()));
-        return replica.getVoterSets().stream()
-                .allMatch(voters -> voters.stream()
-                                .map(LogPeer::nodeId)
-                                .filter(nodeIds::contains)
-                                .count()
-                        > voters.size() / 2);
+        return Members.isMajority(replica.getVoterSets(), nodeIds);
     }
 
     /** After a failed membership change, Ratis also stops the senders to members that joined or recovered in this term. */

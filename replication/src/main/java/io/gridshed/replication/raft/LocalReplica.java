@@ -9,6 +9,8 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.consensus.Envelope;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.MembershipSteps;
+import io.gridshed.replication.consensus.PeerCaller;
+import io.gridshed.replication.consensus.ReachabilityProbe;
 import io.gridshed.replication.consensus.ReplicaView;
 import io.gridshed.replication.consensus.StallDetector;
 import io.gridshed.replication.proto.MemberList;
@@ -65,6 +67,8 @@ final class LocalReplica implements ReplicaView {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final BooleanSupplier readiness;
+    private final BackoffProperties timeouts;
+    private final ReachabilityProbe reachability;
     private final ReplicaHealth health = new ReplicaHealth();
     private final StallDetector termWriteDetector = new StallDetector(TERM_WRITE_TIMEOUT, Ticker.systemTicker());
     private final ClientId clientId = ClientId.randomId();
@@ -96,6 +100,7 @@ final class LocalReplica implements ReplicaView {
             LogOptions options,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
+            PeerCaller peers,
             BooleanSupplier readiness)
             throws IOException {
         this.server = server;
@@ -105,6 +110,9 @@ final class LocalReplica implements ReplicaView {
         this.readiness = readiness;
         groupId = RatisTypes.toGroupId(options.groupName());
         division = server.getDivision(groupId);
+        timeouts = BackoffProperties.installProperties(division, directory);
+        reachability = new ReachabilityProbe(options.nodeId(), this, peers);
+        health.addDuty("inbound_connections", reachability::isReachable);
     }
 
     DivisionInfo getInfo() {
@@ -128,6 +136,11 @@ final class LocalReplica implements ReplicaView {
 
     void updateHealth() {
         health.updateHealth(division);
+        var _ = timeouts.updateTimeout();
+    }
+
+    ReachabilityProbe getReachability() {
+        return reachability;
     }
 
     /** Throws if a write of the term has failed, after which Ratis carries on. One thread calls this regularly. */
@@ -185,6 +198,7 @@ final class LocalReplica implements ReplicaView {
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .setIsStalled(health.isStalled())
                 .setIsDiskSlow(health.isDiskSlow())
+                .setUnreachableLeaderId(reachability.getUnreachableLeaderId())
                 .addAllFailedDuties(health.getFailedDuties())
                 .addAllVoterSets(getMembership().voterLists())
                 .build();

@@ -24,6 +24,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
 /** Checks this replica's own vote requests, each of which includes its vote for itself, and the replies to them. */
@@ -56,19 +57,44 @@ final class OutboundGuard implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         voteFilter.checkVote(RatisTypes.toVoteRequest(request));
-        if (!request.getPreVote()) {
-            directory.syncVote();
-            electionDeadline.recordRequest(request.getCandidateTerm());
+        if (request.getPreVote()) {
+            return sendRequest(request);
         }
+        long term = request.getCandidateTerm();
+        directory.syncVote();
+        electionDeadline.recordRequest(term);
+        RequestVoteReplyProto reply = sendUntilAnswered(request);
+        if (reply.getServerReply().getSuccess()) {
+            if (electionDeadline.awaitMajority(
+                    term, request.getServerRequest().getReplyId().toStringUtf8())) {
+                reply = sendRequest(request);
+            }
+            electionDeadline.checkReply(term);
+        }
+        return reply;
+    }
+
+    /** A voter with a slow disk can need longer than the deadline of one call. Ratis interrupts the wait. */
+    private RequestVoteReplyProto sendUntilAnswered(RequestVoteRequestProto request) throws IOException {
+        while (true) {
+            try {
+                return sendRequest(request);
+            } catch (StatusRuntimeException e) {
+                if (e.getStatus().getCode() != Status.Code.DEADLINE_EXCEEDED) {
+                    throw e;
+                }
+                electionDeadline.checkCandidacy(request.getCandidateTerm());
+            }
+        }
+    }
+
+    private RequestVoteReplyProto sendRequest(RequestVoteRequestProto request) throws IOException {
         var peerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
         VoteChannel channel = channels.computeIfAbsent(peerId, _ -> new VoteChannel(ticker));
         var sinceRequest = Stopwatch.createStarted(ticker);
         try {
             RequestVoteReplyProto reply = rpc.requestVote(request);
             channel.recordReply();
-            if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
-                electionDeadline.checkReply(request.getCandidateTerm());
-            }
             return reply;
         } catch (StatusRuntimeException e) {
             if (channel.recordFailure(e.getStatus().getCode(), sinceRequest.elapsed())) {

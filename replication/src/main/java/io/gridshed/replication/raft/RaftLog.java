@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.replication.AppliedEntry;
@@ -20,8 +21,10 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.consensus.CatchUp;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.LogPosition;
+import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.ProposalTracker;
 import io.gridshed.replication.consensus.QuorumBarrier;
+import io.gridshed.replication.consensus.ReachabilityProbe;
 import io.gridshed.replication.consensus.RestartRule;
 import io.gridshed.replication.consensus.SlowFlushDetector;
 import io.gridshed.replication.consensus.SnapshotSchedule;
@@ -34,6 +37,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -229,7 +233,10 @@ public final class RaftLog implements ReplicatedLog {
         transport = new GuardedTransport(
                 new GrpcFactory(parameters),
                 voteFilter,
-                new ElectionDeadline(options.tuning().electionTimeout().multipliedBy(2), Ticker.systemTicker()),
+                new ElectionDeadline(
+                        options.tuning().electionTimeout().multipliedBy(2),
+                        Ticker.systemTicker(),
+                        new LocalCandidacy()),
                 directory,
                 snapshots,
                 this::failLog);
@@ -248,8 +255,8 @@ public final class RaftLog implements ReplicatedLog {
                 .setParameters(parameters)
                 .setStateMachine(adapter)
                 .build();
-        replica = new LocalReplica(server, options, directory, snapshots, this::isReady);
         peers = new PeerClient(options);
+        replica = new LocalReplica(server, options, directory, snapshots, peers, this::isReady);
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
 
@@ -298,6 +305,7 @@ public final class RaftLog implements ReplicatedLog {
         isStarted = true;
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
         schedulePeriodicTask(timerThread, SlowFlushDetector.SAMPLE_INTERVAL, replica::sampleFlush);
+        schedulePeriodicTask(timerThread, ReachabilityProbe.PROBE_INTERVAL, replica.getReachability()::startProbe);
         var supervisor = new LeaderSupervisor(options, replica, peers, transport, () -> {
             var _ = proposeEntry(null);
         });
@@ -603,6 +611,20 @@ public final class RaftLog implements ReplicatedLog {
     private static ScheduledThreadPoolExecutor createExecutor(String name) {
         return new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private final class LocalCandidacy implements ElectionDeadline.Candidacy {
+        @Override
+        public boolean isCandidate(long term) {
+            return !isStopped.get()
+                    && replica.getInfo().isCandidate()
+                    && replica.getInfo().getCurrentTerm() == term;
+        }
+
+        @Override
+        public boolean isMajority(Set<String> otherVoterIds) {
+            return Members.isMajority(replica.getVoterSets(), Sets.union(otherVoterIds, Set.of(options.nodeId())));
+        }
     }
 
     private final class AdapterListener implements StateMachineAdapter.Listener {

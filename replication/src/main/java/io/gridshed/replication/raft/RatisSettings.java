@@ -105,7 +105,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, false);
     }
 
-    private static TimeDuration toTimeDuration(Duration duration) {
+    static TimeDuration toTimeDuration(Duration duration) {
         return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

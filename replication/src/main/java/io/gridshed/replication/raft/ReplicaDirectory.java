@@ -1,5 +1,6 @@
 package io.gridshed.replication.raft;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import io.gridshed.replication.DurableFiles;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -25,6 +27,7 @@ final class ReplicaDirectory {
     private final AppliedIndexFile appliedIndexFile;
     private volatile boolean isInitialized;
     private volatile long fencedTerm;
+    private volatile Duration voteSyncDuration = Duration.ZERO;
     private volatile Set<Path> syncedSegmentFiles = Set.of();
 
     ReplicaDirectory(Path directory, String groupName, String nodeId) throws IOException {
@@ -106,7 +109,17 @@ final class ReplicaDirectory {
 
     /** Makes the last rename of the term-and-vote file durable. */
     void syncVote() throws IOException {
-        DurableFiles.syncPath(segmentDirectory);
+        var sinceStart = Stopwatch.createStarted();
+        try {
+            DurableFiles.syncPath(segmentDirectory);
+        } finally {
+            voteSyncDuration = sinceStart.elapsed();
+        }
+    }
+
+    /** Returns how long the last {@link #syncVote} took. */
+    Duration getVoteSyncDuration() {
+        return voteSyncDuration;
     }
 
     /** Syncs the segment directory if its entries changed. Listing a few names is far cheaper than a second fsync. */

@@ -28,6 +28,18 @@ class HandoverRuleTest {
     }
 
     @Test
+    void selectsNoVoterThatLags() {
+        ReplicaStatus leader =
+                createStatus("a", "north").toBuilder().setLastEntryIndex(100).build();
+        ReplicaStatus.Builder voter = createStatus("b").toBuilder();
+
+        assertThat(selectAfterDelay(leader, voter.setLastEntryIndex(99).build()))
+                .isEmpty();
+        assertThat(selectAfterDelay(leader, voter.setLastEntryIndex(100).build()))
+                .contains("b");
+    }
+
+    @Test
     void keepsTheLeaderIfNoVoterIsLessImpaired() {
         assertThat(selectAfterDelay(createStatus("a", "north"), createStatus("b", "north"), createStatus("c", "south")))
                 .isEmpty();

@@ -75,12 +75,15 @@ class RestartRuleTest {
     @Test
     void candidateCountsNoVoteAfterItsElectionTimeout() throws IOException {
         var nowNanos = new AtomicLong();
-        var deadline = new ElectionDeadline(Duration.ofNanos(10), new Ticker() {
-            @Override
-            public long read() {
-                return nowNanos.get();
-            }
-        });
+        var deadline = new ElectionDeadline(
+                Duration.ofNanos(10),
+                new Ticker() {
+                    @Override
+                    public long read() {
+                        return nowNanos.get();
+                    }
+                },
+                new FakeCandidacy());
         deadline.recordRequest(3);
         nowNanos.set(10);
         deadline.recordRequest(3);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import io.gridshed.replication.consensus.ElectionDeadline;
+import io.gridshed.replication.consensus.FakeCandidacy;
 import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.RestartRule;
 import io.gridshed.replication.consensus.VoteFilter;
@@ -14,7 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -46,10 +50,11 @@ class GuardTest {
     private ReplicaDirectory directory;
     private InboundGuard inbound;
     private OutboundGuard outbound;
-    private int forwardedCount;
+    private final List<String> recipientIds = new CopyOnWriteArrayList<>();
     private AppendEntriesRequestProto forwardedAppend;
     private LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private TermIndex lastEntry = TermIndex.valueOf(2, MINIMUM_INDEX);
+    private final FakeCandidacy candidacy = new FakeCandidacy();
     private long nowNanos;
     private Duration replyDelay = Duration.ZERO;
 
@@ -75,7 +80,7 @@ class GuardTest {
         outbound = new OutboundGuard(
                 createFake(RaftServerRpc.class),
                 filter,
-                new ElectionDeadline(ELECTION_TIMEOUT, ticker),
+                new ElectionDeadline(ELECTION_TIMEOUT, ticker, candidacy),
                 directory,
                 ticker);
     }
@@ -88,7 +93,7 @@ class GuardTest {
         assertThatIOException().isThrownBy(() -> guard.requestVote(createVote(MINIMUM_TERM + 1, MINIMUM_INDEX - 1)));
         assertThatIOException().isThrownBy(() -> guard.requestVote(createVote(MINIMUM_TERM, MINIMUM_INDEX)));
 
-        assertThat(forwardedCount).isZero();
+        assertThat(recipientIds).isEmpty();
         assertThat(guard.requestVote(createValidVote()).getServerReply().getSuccess())
                 .isTrue();
     }
@@ -111,6 +116,32 @@ class GuardTest {
         assertThatIOException()
                 .isThrownBy(() -> outbound.requestVote(createValidVote()))
                 .withMessageContaining("arrived after timeout");
+    }
+
+    /** The first voter may have restarted, and forgotten its vote, while the second stored its own. */
+    @Test
+    void countsOnlyRepeatedVotesIfTheMajorityWasLate() throws Exception {
+        candidacy.requiredVoteCount = 2;
+        var firstVote = new FutureTask<>(() -> outbound.requestVote(createVoteFor("n1")));
+        Thread requester = Thread.ofPlatform().start(firstVote);
+        TestGroup.awaitCondition().until(() -> requester.getState() == Thread.State.TIMED_WAITING);
+        nowNanos += 10 * ELECTION_TIMEOUT.toNanos();
+
+        assertThat(outbound.requestVote(createVoteFor("n2")).getServerReply().getSuccess())
+                .isTrue();
+
+        assertThat(firstVote.get().getServerReply().getSuccess()).isTrue();
+        assertThat(recipientIds).containsExactlyInAnyOrder("n1", "n2", "n1", "n2");
+    }
+
+    @Test
+    void repeatsAGrantedVoteWithoutAWrite() throws IOException {
+        inbound.requestVote(createValidVote());
+        Files.delete(directory.getSegmentDirectory());
+
+        assertThat(inbound.requestVote(createValidVote()).getServerReply().getSuccess())
+                .isTrue();
+        assertThat(recipientIds).hasSize(1);
     }
 
     @Test
@@ -193,12 +224,21 @@ class GuardTest {
                 forwardedAppend = append;
                 return CompletableFuture.completedFuture(null);
             }
-            forwardedCount++;
             nowNanos += replyDelay.toNanos();
+            recipientIds.add(((RequestVoteRequestProto) arguments[0])
+                    .getServerRequest()
+                    .getReplyId()
+                    .toStringUtf8());
             return RequestVoteReplyProto.newBuilder()
                     .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
                     .build();
         });
+    }
+
+    private static RequestVoteRequestProto createVoteFor(String recipientId) {
+        return createValidVote().toBuilder()
+                .setServerRequest(createHeader(recipientId))
+                .build();
     }
 
     private static RequestVoteRequestProto createValidVote() {

@@ -5,14 +5,22 @@ import static io.gridshed.replication.raft.TestGroup.getResult;
 import static io.gridshed.replication.raft.TestLeader.createValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ImpairedLeaderTest {
+    private static final String VOTE_INJECTION_POINT = "RaftServerImpl.requestVote";
+
+    /** An injection applies to all groups of the process. No other group reaches this term. */
+    private static final long SLOW_GROUP_TERM = 1_000_000;
+
     @TempDir
     Path directory;
 
@@ -24,6 +32,53 @@ class ImpairedLeaderTest {
             IntStream.range(0, 3).forEach(node -> group.getLog(node).addLeaderDuty("route", () -> node == capableNode));
 
             awaitCondition().until(() -> group.getLog(capableNode).getStatus().isLeader());
+        }
+    }
+
+    @Test
+    void handsOverIfNoFollowerCanConnectToIt() throws IOException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
+                var proxy = new StallingProxy(group.getPeers(0, 1, 2))) {
+            group.setBindHost(StallingProxy.TARGET_HOST);
+            group.createAndStart();
+            int leader = group.awaitLeader();
+
+            proxy.stallConnectionsTo(group.getPeer(leader));
+            group.appendValue((leader + 1) % 3, "cancel");
+
+            assertThat(group.readValues((leader + 2) % 3)).containsExactly("cancel");
+        }
+    }
+
+    /** Each vote takes longer than the longest regular election timeout. */
+    @Test
+    void electsALeaderAlthoughEveryVoteIsSlow() throws IOException {
+        try (var group = new TestGroup(directory, 2, Long.MAX_VALUE)) {
+            for (int node = 0; node < 2; node++) {
+                RaftLog.restoreGroup(
+                        group.getOptions(node), SLOW_GROUP_TERM, 0, ListStateMachine.createSnapshot(List.of()));
+            }
+            // A pre-vote has the voter's own term, and needs no write.
+            CodeInjectionForTesting.put(VOTE_INJECTION_POINT, (nodeId, _, arguments) -> {
+                long term = (long) arguments[0];
+                if (term > SLOW_GROUP_TERM
+                        && term
+                                > group.getLog(nodeId.toString().equals("n0") ? 0 : 1)
+                                        .getStatus()
+                                        .term()) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1050));
+                }
+                return true;
+            });
+
+            group.startNodes(0, 1);
+
+            // The timeouts are random, and double after each failure.
+            awaitCondition()
+                    .atMost(Duration.ofMinutes(5))
+                    .until(() -> group.getLog(0).getStatus().isReady());
+        } finally {
+            CodeInjectionForTesting.remove(VOTE_INJECTION_POINT);
         }
     }
 

@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** Forwards each peer's address to the same port of {@link #TARGET_HOST}. A stalled connection stays open and silent. */
 final class StallingProxy implements AutoCloseable {
     static final String TARGET_HOST = "127.0.0.2";
 
     private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> stalledPorts = ConcurrentHashMap.newKeySet();
     private final AtomicInteger stallCount = new AtomicInteger();
 
     StallingProxy(List<LogPeer> peers) throws IOException {
@@ -24,6 +26,11 @@ final class StallingProxy implements AutoCloseable {
             sockets.add(listener);
             Thread.startVirtualThread(() -> acceptConnections(listener));
         }
+    }
+
+    /** Stalls every connection to {@code peer}, later ones too. */
+    void stallConnectionsTo(LogPeer peer) {
+        stalledPorts.add(peer.port());
     }
 
     /** Stalls the connections that are open now. */
@@ -55,18 +62,20 @@ final class StallingProxy implements AutoCloseable {
                 var target = new Socket(TARGET_HOST, client.getLocalPort())) {
             client.setTcpNoDelay(true);
             target.setTcpNoDelay(true);
-            Thread.startVirtualThread(() -> copyBytes(target, client, initialStallCount));
-            copyBytes(client, target, initialStallCount);
+            BooleanSupplier isStalled =
+                    () -> stallCount.get() != initialStallCount || stalledPorts.contains(client.getLocalPort());
+            Thread.startVirtualThread(() -> copyBytes(target, client, isStalled));
+            copyBytes(client, target, isStalled);
         } catch (IOException _) {
             // The target is down.
         }
     }
 
-    private void copyBytes(Socket source, Socket destination, int initialStallCount) {
+    private void copyBytes(Socket source, Socket destination, BooleanSupplier isStalled) {
         var buffer = new byte[8192];
         try (destination) {
             for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-                if (stallCount.get() == initialStallCount) {
+                if (!isStalled.getAsBoolean()) {
                     destination.getOutputStream().write(buffer, 0, length);
                 }
             }
