@@ -40,11 +40,8 @@ public final class CenterNode {
     public static RunningNode startNode(NodeContext context) throws IOException {
         return RunningNode.startNode(context, (_, closer) -> {
             var tokenChecks = new TokenCheckService();
-            closer.register(
-                    RpcServer.startServer(
-                            context.node(),
-                            context.secrets(),
-                            List.of(new WallClockService(context.timeSource()), tokenChecks))::close);
+            closer.register(RpcServer.startServer(
+                    context, List.of(new WallClockService(context.timeSource()), tokenChecks))::close);
             return tokenChecks.attachApi(
                     startSubsystems(context, closer, () -> new FilePageStore(context.dataDirectory())));
         });

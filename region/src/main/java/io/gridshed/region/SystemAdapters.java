@@ -40,6 +40,6 @@ record SystemAdapters(StartupListener listener) implements RegionAdapters {
 
     @Override
     public void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException {
-        closer.register(RpcServer.startServer(context.node(), context.secrets(), services)::close);
+        closer.register(RpcServer.startServer(context, services)::close);
     }
 }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The settings of one node's replica.
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
  * @param groupName the same on every member and unique in the deployment, such as {@code north-control}
  * @param peers the configured members, this node included; once the log records a membership, that one counts
  * @param directory this replica's own directory
+ * @param isKnownNode whether to accept the certificate of a node that is no member of the log
  * @param fatalErrorHandler called when the replica has stopped for good (corrupt or full disk, exception in the state
  *     machine); a server exits the process
  */
@@ -22,6 +24,7 @@ public record LogOptions(
         Path directory,
         TlsFiles tlsFiles,
         Tuning tuning,
+        Predicate<String> isKnownNode,
         Consumer<Throwable> fatalErrorHandler) {
 
     public LogOptions {

@@ -66,7 +66,8 @@ final class AddNodeCommand implements Callable<Integer> {
     @Option(
             names = "--replace",
             paramLabel = "ID",
-            description = "Remove this node of the same site from cluster.yaml.")
+            description =
+                    "Remove this node of the same site from cluster.yaml. A site's only voter stays until 'log set-members'.")
     private @Nullable String replacedNodeId;
 
     @Override
@@ -78,11 +79,16 @@ final class AddNodeCommand implements Callable<Integer> {
                 !Files.exists(directory.getSecrets().getNodeCertificateFile(nodeId)),
                 "node=" + nodeId + " exists or has existed. Choose a new identifier.");
         List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+        NodeConfig replacedSoleVoter = null;
         if (replacedNodeId != null) {
             NodeConfig replaced = config.getNode(replacedNodeId);
             Checks.checkInput(
                     replaced.site().equals(site), "--replace=" + replacedNodeId + " is not a node of site=" + site);
-            nodes.remove(replaced);
+            if (!isNonVoter && config.getVoters(site).equals(List.of(replaced))) {
+                replacedSoleVoter = replaced;
+            } else {
+                nodes.remove(replaced);
+            }
         }
         NodeConfig node;
         ClusterConfig newConfig;
@@ -95,6 +101,9 @@ final class AddNodeCommand implements Callable<Integer> {
         }
         SecretGenerator.issueNodeCertificate(directory.getSecrets(), node, SystemTimeSource.INSTANCE.getInstant());
         directory.writeConfig(newConfig);
+        if (replacedSoleVoter != null) {
+            PendingReplacement.markNode(directory, replacedSoleVoter);
+        }
         command.commandLine()
                 .getOut()
                 .printf(

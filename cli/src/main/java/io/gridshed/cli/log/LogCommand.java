@@ -2,6 +2,7 @@ package io.gridshed.cli.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.cli.cluster.PendingReplacement;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
@@ -40,12 +41,29 @@ public final class LogCommand {
     int setMembers(
             @Mixin DataDirectoryOption dataDirectory,
             @Option(names = "--site", required = true, paramLabel = "SITE", description = "A region, or center.")
-                    String site) {
+                    String site)
+            throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
         config.checkSite(site);
-        List<NodeConfig> nodes = config.getSiteNodes(site);
         getErr().println("Waiting for the new members to catch up");
+        int exitStatus = sendMembers(directory, config, site);
+        NodeConfig replaced =
+                PendingReplacement.findMarkedVoter(directory, config, site).orElse(null);
+        if (replaced == null || exitStatus != ExitStatus.SUCCESS) {
+            return exitStatus;
+        }
+        ClusterConfig newConfig = config.withNodes(
+                config.nodes().stream().filter(node -> !node.equals(replaced)).toList());
+        // From here on, a repeated command must not make the replaced voter a member again.
+        directory.writeConfig(newConfig);
+        PendingReplacement.deleteMark(directory, replaced);
+        getErr().println("Removed " + replaced.id() + " from cluster.yaml. Install new bundles before any restart.");
+        return sendMembers(directory, newConfig, site);
+    }
+
+    private int sendMembers(ClusterDirectory directory, ClusterConfig config, String site) {
+        List<NodeConfig> nodes = config.getSiteNodes(site);
         ApiRequest request = ApiRequest.createRequest("PUT", LogRoutes.MEMBERS_PATH)
                 .withJson(new LogRoutes.MembersRequest(nodes))
                 .withAttemptTimeout(MEMBERSHIP_CHANGE_TIMEOUT);

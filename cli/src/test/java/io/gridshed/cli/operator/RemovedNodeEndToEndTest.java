@@ -1,6 +1,7 @@
 package io.gridshed.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.SecretGenerator;
@@ -14,18 +15,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RemovedNodeEndToEndTest {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
     @Test
-    @ExpectedToFail(
-            value = "A node accepts every certificate of the cluster's authority, also that of a removed node",
-            withExceptions = AssertionError.class)
-    void refusesTheCertificateOfANodeThatTheConfigurationDoesNotList(@TempDir Path directory) throws IOException {
+    void acceptsACertificateOnlyOnceTheConfigurationListsItsNode(@TempDir Path directory) throws IOException {
         try (var cluster = new InProcessCluster(directory, List.of("north"), 300)) {
             NodeConfig member = cluster.config.getNode("center-1");
             var removed = new NodeConfig(
@@ -35,18 +34,28 @@ class RemovedNodeEndToEndTest {
                     member.host(),
                     member.bindHost(),
                     member.publicHost(),
-                    member.basePort());
+                    member.basePort() + 1000);
             SecretGenerator.issueNodeCertificate(cluster.directory.getSecrets(), removed, Instant.now());
 
             try (var channels = new RpcChannels(
                     cluster.config, removed, cluster.directory.getSecrets(), new SimpleMeterRegistry())) {
-                assertThatThrownBy(() -> channels.getSiteClient("north")
-                                .callSite(
-                                        CALL_TIMEOUT,
-                                        CALL_TIMEOUT,
-                                        channel -> RegionControlServiceGrpc.newBlockingStub(channel)
-                                                .getRegionStatus(GetRegionStatusRequest.getDefaultInstance())))
-                        .isInstanceOf(StatusRuntimeException.class);
+                ThrowingRunnable call = () -> channels.getSiteClient("north")
+                        .callSite(
+                                CALL_TIMEOUT,
+                                CALL_TIMEOUT,
+                                channel -> RegionControlServiceGrpc.newBlockingStub(channel)
+                                        .getRegionStatus(GetRegionStatusRequest.getDefaultInstance()));
+                assertThatThrownBy(call::run)
+                        .isInstanceOf(StatusRuntimeException.class)
+                        .hasMessageContaining("does not list node=center-2");
+
+                cluster.directory.writeConfig(
+                        cluster.config.withNodes(Stream.concat(cluster.config.nodes().stream(), Stream.of(removed))
+                                .toList()));
+
+                await().atMost(CALL_TIMEOUT)
+                        .ignoreException(StatusRuntimeException.class)
+                        .untilAsserted(call);
             }
         }
     }

@@ -54,7 +54,7 @@ class RegionClockTest {
         assertThat(nodes.getFirst().clock.getTimeMillis()).isCloseTo(START_MILLIS, within(10L));
     }
 
-    /** To the process, a suspension is a step of the wall clock while the monotonic clock stands still. */
+    /** A hypervisor can stop a guest's clocks without its kernel noticing. The guest sees only a step of the wall clock. */
     @Test
     @ExpectedToFail("A resumed machine serves its earlier time until its next clock sample")
     void isInvalidAfterItsMachineWasSuspended() {

@@ -1,15 +1,17 @@
 package io.gridshed.replication.raft;
 
+import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lower bound on the entries that a sole voter has acknowledged. It tells damage among them from a torn write, which
- * no peer could. The file is never synced: a power loss can only make it older or invalid. Thread-safe.
+ * An upper bound on the entries that a sole voter has acknowledged. It tells damage among them from a torn write, which
+ * no peer could. Thread-safe.
  *
  * <p>The file has the index as 8 bytes in big-endian order, and then its complement.
  */
@@ -34,17 +36,20 @@ final class AppliedIndexFile implements AutoCloseable {
         return storedIndex;
     }
 
-    /** Raises the bound to {@code index}, whose entry must be durable. */
-    synchronized void recordIndex(long index) throws IOException {
-        if (index > storedIndex) {
+    /** Durably raises the bound to the commit index, unless it already covers {@code entryIndex}. */
+    synchronized void recordIndex(long entryIndex, CheckedSupplier<Long, IOException> commitIndex) throws IOException {
+        if (entryIndex > storedIndex) {
+            long index = commitIndex.get();
             if (file == null) {
                 file = new RandomAccessFile(path.toFile(), "rw");
+                DurableFiles.syncPath(path.resolveSibling("."));
             }
             file.seek(0);
             file.write(ByteBuffer.allocate(SIZE_BYTES)
                     .putLong(index)
                     .putLong(~index)
                     .array());
+            file.getFD().sync();
             storedIndex = index;
         }
     }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.base.Ticker;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -18,6 +17,7 @@ import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.SuspendAwareTicker;
 import io.gridshed.replication.consensus.CatchUp;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.LogPosition;
@@ -69,6 +69,10 @@ public final class RaftLog implements ReplicatedLog {
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_SILENCE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(30);
+
+    /** A removed node's other log may need its vote to remove it too. */
+    private static final Duration REMOVAL_EXIT_DELAY = Duration.ofSeconds(10);
+
     private static final long NOT_LEADING = -1;
 
     private final LogOptions options;
@@ -227,15 +231,18 @@ public final class RaftLog implements ReplicatedLog {
 
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
-        var peerService = new PeerProtocol(options.groupName())
-                .createService(this::getReplica, this::fenceTerm, this::getAppenders);
-        GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.addService(peerService));
+        var protocol = new PeerProtocol(options.groupName());
+        var peerService = protocol.createService(this::getReplica, this::fenceTerm, this::getAppenders);
+        var callerFilter = new CallerFilter(
+                options.nodeId(), protocol.getStatusMethod().getFullMethodName(), this::isCallerAccepted);
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (builder, _) -> builder.addService(peerService).intercept(callerFilter));
         transport = new GuardedTransport(
                 new GrpcFactory(parameters),
                 voteFilter,
                 new ElectionDeadline(
                         options.tuning().electionTimeout().multipliedBy(2),
-                        Ticker.systemTicker(),
+                        SuspendAwareTicker.SYSTEM,
                         new LocalCandidacy()),
                 directory,
                 snapshots,
@@ -442,6 +449,13 @@ public final class RaftLog implements ReplicatedLog {
         return ready.isDone() && !isStopped.get();
     }
 
+    /** A new replica may have to catch up from the node that it replaces, which its configuration no longer lists. */
+    private boolean isCallerAccepted(String nodeId) {
+        return !directory.isInitialized()
+                || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals)
+                || options.isKnownNode().test(nodeId);
+    }
+
     private LocalReplica getReplica() {
         if (!isStarted || isStopped.get()) {
             throw new LogUnavailableException("Log " + options.groupName() + " is not running");
@@ -572,7 +586,9 @@ public final class RaftLog implements ReplicatedLog {
     private void failLog(Throwable error) {
         if (stopLog()) {
             LOG.error("Log {} in directory={} has failed", options.groupName(), options.directory(), error);
+            boolean mayBeRemoved = isStarted && !replica.getInfo().isAlive();
             Thread.ofPlatform().name(options.groupName() + "-failure").start(() -> {
+                Uninterruptibles.sleepUninterruptibly(mayBeRemoved ? REMOVAL_EXIT_DELAY : Duration.ZERO);
                 options.fatalErrorHandler().accept(error);
                 close();
             });

@@ -125,6 +125,10 @@ final class StateMachineAdapter extends BaseStateMachine {
                     new IllegalStateException("An entry before index=" + entry.getIndex() + " has failed"));
         }
         try {
+            if (isSoleVoter) {
+                // One write covers all entries that were committed together.
+                directory.getAppliedIndexFile().recordIndex(entry.getIndex(), this::getCommitIndex);
+            }
             long startNanos = System.nanoTime();
             ByteBuffer data = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
             Envelope envelope = Envelope.decodeEnvelope(data);
@@ -138,9 +142,6 @@ final class StateMachineAdapter extends BaseStateMachine {
                 result = stateMachine.applyEntry(entry.getIndex(), payload);
                 schedule.recordEntry(payload.length);
             }
-            if (isSoleVoter) {
-                directory.getAppliedIndexFile().recordIndex(entry.getIndex());
-            }
             recordAppliedEntry(TermIndex.valueOf(entry));
             if (isValid) {
                 proposals.completeProposal(envelope, new AppliedEntry(entry.getIndex(), result));
@@ -153,6 +154,10 @@ final class StateMachineAdapter extends BaseStateMachine {
             listener.onFatalError(e);
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    private long getCommitIndex() throws IOException {
+        return getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
     }
 
     /** Ratis calls this for its own entries, such as the one that begins each term. */

@@ -5,10 +5,12 @@ import static io.gridshed.replication.raft.TestGroup.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.Envelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -157,6 +159,31 @@ class FollowerAppendTest {
                         .isZero();
             } finally {
                 channel.shutdownNow();
+            }
+        }
+    }
+
+    /** Ratis starts it as a follower, because its stored membership is older than its own addition. */
+    @Test
+    void nonVoterThatRestartedDuringItsFirstCatchUpOutlastsSilentLeader() throws IOException, InterruptedException {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
+            LogEntryProto voters = TestLeader.createMembership(TERM, 0, group.getPeers(1, 2));
+            try (var leader = TestLeader.startFollower(group)) {
+                leader.appendEntries(null, List.of(voters));
+            }
+            group.stopNodes(0);
+            LogEntryProto.Builder addition = voters.toBuilder().setIndex(1);
+            addition.getConfigurationEntryBuilder()
+                    .addListeners(RatisTypes.toRaftPeer(new LogPeer(
+                                    "n0", TestGroup.HOST, group.getPeer(0).port(), false))
+                            .getRaftPeerProto());
+
+            try (var leader = TestLeader.restartFollower(group)) {
+                leader.appendEntries(TermIndex.valueOf(TERM, 0), List.of(addition.build()));
+                leader.appendEntries(TermIndex.valueOf(TERM, 1), TestLeader.createValues(2, 3));
+                Thread.sleep(group.getOptions(0).tuning().electionTimeout().multipliedBy(6));
+
+                leader.appendEntries(TermIndex.valueOf(TERM, 2), TestLeader.createValues(3, 4));
             }
         }
     }

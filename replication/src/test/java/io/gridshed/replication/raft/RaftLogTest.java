@@ -195,6 +195,17 @@ class RaftLogTest {
     }
 
     @Test
+    void refusesACallerThatIsNeitherKnownNorAMember() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1);
+                var client = new PeerClient(group.getOptions(0))) {
+            group.refuseCertificate();
+
+            assertThatThrownBy(() -> getResult(client.fenceTerm(group.getPeer(0), 1, TestGroup.TIMEOUT)))
+                    .hasMessageContaining("UNAUTHENTICATED");
+        }
+    }
+
+    @Test
     void refusesPeerWithForeignCertificate() throws IOException {
         try (var group = TestGroup.startVoters(directory, 1)) {
             LogOptions member = group.getOptions(0);
@@ -210,6 +221,7 @@ class RaftLogTest {
                             foreign.privateKey(),
                             member.tlsFiles().caCertificate()),
                     member.tuning(),
+                    member.isKnownNode(),
                     member.fatalErrorHandler());
 
             try (var memberClient = new PeerClient(member);

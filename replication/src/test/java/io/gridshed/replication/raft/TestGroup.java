@@ -43,6 +43,7 @@ final class TestGroup implements AutoCloseable {
     private final LogOptions.TlsFiles tlsFiles;
     private final LogOptions.Tuning tuning;
     private String bindHost = HOST;
+    private volatile boolean isCertificateKnown = true;
     private final List<LogPeer> peers = new ArrayList<>();
     private final List<DatagramSocket> portReservations = new ArrayList<>();
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
@@ -103,6 +104,11 @@ final class TestGroup implements AutoCloseable {
         bindHost = host;
     }
 
+    /** All nodes share one certificate, whose subject is no member. */
+    void refuseCertificate() {
+        isCertificateKnown = false;
+    }
+
     List<LogPeer> getPeers(int... nodes) {
         return IntStream.of(nodes).mapToObj(this::getPeer).toList();
     }
@@ -145,6 +151,7 @@ final class TestGroup implements AutoCloseable {
                 getDirectory(node),
                 tlsFiles,
                 tuning,
+                subject -> isCertificateKnown,
                 error -> fatalErrors.put(node, error));
     }
 

@@ -54,6 +54,11 @@ public enum LogKind {
 
     /** Returns the options of the replica on {@code node}. A fatal error of the replica ends the process. */
     public LogOptions getOptions(ClusterConfig config, NodeConfig node, ClusterSecrets secrets, Path nodeDirectory) {
+        return getOptions(config, node, secrets, nodeDirectory, new KnownNodes(config));
+    }
+
+    LogOptions getOptions(
+            ClusterConfig config, NodeConfig node, ClusterSecrets secrets, Path nodeDirectory, KnownNodes knownNodes) {
         return new LogOptions(
                 node.isCenter() ? logName : node.site() + "-" + logName,
                 node.id(),
@@ -65,6 +70,7 @@ public enum LogKind {
                         secrets.getNodeKeyFile(node.id()),
                         secrets.getAuthorityCertificateFile()),
                 tuning,
+                knownNodes::containsNode,
                 FatalErrors::haltProcess);
     }
 }

@@ -36,8 +36,22 @@ public record NodeContext(
         TimeSource timeSource,
         NodeChannels channels,
         PrometheusMeterRegistry metrics,
-        NodeRuntime runtime)
+        NodeRuntime runtime,
+        KnownNodes knownNodes)
         implements AutoCloseable {
+
+    /** Creates the context of a node whose configuration has no file. */
+    public NodeContext(
+            ClusterConfig config,
+            NodeConfig node,
+            ClusterSecrets secrets,
+            Path dataDirectory,
+            TimeSource timeSource,
+            NodeChannels channels,
+            PrometheusMeterRegistry metrics,
+            NodeRuntime runtime) {
+        this(config, node, secrets, dataDirectory, timeSource, channels, metrics, runtime, new KnownNodes(config));
+    }
 
     public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
         return openContext(directory, nodeId, SystemTimeSource.INSTANCE);
@@ -56,7 +70,8 @@ public record NodeContext(
                 timeSource,
                 new RpcChannels(config, node, secrets, metrics),
                 metrics,
-                NodeRuntime.SYSTEM);
+                NodeRuntime.SYSTEM,
+                new KnownNodes(config, directory));
     }
 
     /** Creates the runner for a subsystem's background tasks. The subsystem closes it. */
@@ -69,7 +84,7 @@ public record NodeContext(
     }
 
     public LogOptions getLogOptions(LogKind kind) {
-        return kind.getOptions(config, node, secrets, dataDirectory);
+        return kind.getOptions(config, node, secrets, dataDirectory, knownNodes);
     }
 
     /** Opens a new file in the data directory. It is deleted when it is closed or the process ends. */

@@ -1,6 +1,7 @@
 package io.gridshed.server.node;
 
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.SuspendAwareTicker;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 
@@ -25,6 +26,6 @@ public final class SystemTimeSource implements TimeSource {
 
     @Override
     public long getMonotonicNanos() {
-        return System.nanoTime();
+        return SuspendAwareTicker.SYSTEM.read();
     }
 }

@@ -3,12 +3,23 @@ package io.gridshed.server.rpc;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.replication.PeerCertificates;
+import io.gridshed.server.node.KnownNodes;
+import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
 import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
+import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +37,18 @@ public final class RpcServer implements AutoCloseable {
     private RpcServer(Server server, ExecutorService executor) {
         this.server = server;
         this.executor = executor;
+    }
+
+    /** Starts a node's server, which also refuses the certificates of removed nodes. */
+    public static RpcServer startServer(NodeContext context, List<? extends BindableService> services)
+            throws IOException {
+        var filter = new CallerFilter(context.node().id(), context.knownNodes());
+        return startServer(
+                context.node(),
+                context.secrets(),
+                services.stream()
+                        .<BindableService>map(service -> () -> ServerInterceptors.intercept(service, filter))
+                        .toList());
     }
 
     public static RpcServer startServer(
@@ -51,5 +74,21 @@ public final class RpcServer implements AutoCloseable {
     public void close() {
         server.shutdownNow();
         executor.shutdownNow();
+    }
+
+    private record CallerFilter(String nodeId, KnownNodes knownNodes) implements ServerInterceptor {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            Optional<String> callerId =
+                    PeerCertificates.findNodeId(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+            if (callerId.filter(knownNodes::containsNode).isPresent()) {
+                return next.startCall(call, headers);
+            }
+            call.close(
+                    Status.UNAUTHENTICATED.withDescription(PeerCertificates.describeRefusal(nodeId, callerId)),
+                    new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
     }
 }

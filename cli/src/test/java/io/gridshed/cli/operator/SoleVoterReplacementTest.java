@@ -1,0 +1,94 @@
+package io.gridshed.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.region.RegionNode;
+import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.log.LogRoutes;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.node.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SoleVoterReplacementTest {
+    @Test
+    void replacesTheOnlyVoterOfARegion(@TempDir Path directory) throws IOException {
+        try (var cluster = new InProcessCluster(directory, List.of("north"), 300);
+                var closer = Closer.create()) {
+            cluster.stopSite("north");
+            startNodeThatNeverHalts(closer, NodeContext.openContext(cluster.directory, "north-1"));
+            int basePort = InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300)
+                    .getNode("north-1")
+                    .basePort();
+
+            runCommand(
+                    cluster,
+                    "cluster add-node north-2 --site north --host 127.0.0.1 --replace north-1 --base-port " + basePort);
+            startNodeThatNeverHalts(closer, NodeContext.openContext(cluster.directory, "north-2"));
+            runCommand(cluster, "log set-members --site north");
+
+            List<NodeConfig> nodes = cluster.directory.readConfig().getSiteNodes("north");
+            assertThat(nodes).extracting(NodeConfig::id).containsExactly("north-2");
+            try (var client = OperatorClient.connectToSite(cluster.directory, nodes, InProcessCluster.TIMEOUT)) {
+                await().atMost(InProcessCluster.TIMEOUT)
+                        .untilAsserted(() -> assertThat(client.sendRequest(
+                                                ApiRequest.createRequest("GET", LogRoutes.MEMBERS_PATH),
+                                                LogRoutes.Members.class)
+                                        .nodeIdsByLog())
+                                .isEqualTo(Map.of("control", List.of("north-2"), "readings", List.of("north-2"))));
+            }
+        }
+    }
+
+    private static void runCommand(InProcessCluster cluster, String command) {
+        InProcessCluster.Output output = cluster.runCli(command);
+        assertThat(output.exitStatus()).as("%s: %s", command, output).isZero();
+    }
+
+    /** A removed node would end the process of the test. */
+    private static void startNodeThatNeverHalts(Closer closer, NodeContext context) throws IOException {
+        closer.register(context::close);
+        NodeRuntime runtime = Reflection.newProxy(NodeRuntime.class, (_, method, arguments) -> {
+            if (!method.getName().equals("startLog")) {
+                return method.invoke(context.runtime(), arguments);
+            }
+            LogOptions options = context.getLogOptions((LogKind) arguments[1]);
+            return RaftLog.startLog(
+                    new LogOptions(
+                            options.groupName(),
+                            options.nodeId(),
+                            options.peers(),
+                            options.bindHost(),
+                            options.directory(),
+                            options.tlsFiles(),
+                            options.tuning(),
+                            options.isKnownNode(),
+                            _ -> {}),
+                    (StateMachine) arguments[2]);
+        });
+        closer.register(RegionNode.startNode(new NodeContext(
+                context.config(),
+                context.node(),
+                context.secrets(),
+                context.dataDirectory(),
+                context.timeSource(),
+                context.channels(),
+                context.metrics(),
+                runtime,
+                context.knownNodes())));
+    }
+}

@@ -1,0 +1,92 @@
+package io.gridshed.replication;
+
+import com.google.common.base.Ticker;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * The monotonic clock, plus the time for which the machine has been suspended since the process started. Deadlines
+ * that other nodes rely on must pass during a suspension, in which Linux stops the monotonic clock.
+ *
+ * <p>At a resume the kernel advances the wall clock and the uptime. The first is cheap to read, and the second tells a
+ * suspension from a step of the wall clock. Thread-safe.
+ */
+public final class SuspendAwareTicker extends Ticker {
+    public static final Ticker SYSTEM = createSystemTicker();
+
+    private static final long NANOS_PER_MILLI = 1_000_000;
+
+    /** Twice the resolution of the uptime. */
+    private static final long TOLERANCE_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final LongSupplier monotonicNanos;
+    private final LongSupplier wallMillis;
+    private final LongSupplier uptimeNanos;
+    private final long initialUptimeOffsetNanos;
+    private volatile long wallOffsetNanos;
+    private volatile long suspendedNanos;
+
+    SuspendAwareTicker(LongSupplier monotonicNanos, LongSupplier wallMillis, LongSupplier uptimeNanos) {
+        this.monotonicNanos = monotonicNanos;
+        this.wallMillis = wallMillis;
+        this.uptimeNanos = uptimeNanos;
+        // Of two samples, this takes the one that a delay between its reads has raised less.
+        initialUptimeOffsetNanos = Math.min(readUptimeOffsetNanos(), readUptimeOffsetNanos());
+    }
+
+    @Override
+    public long read() {
+        long nowNanos = monotonicNanos.getAsLong();
+        if (Math.abs(wallMillis.getAsLong() * NANOS_PER_MILLI - nowNanos - wallOffsetNanos) > TOLERANCE_NANOS) {
+            measureSuspension();
+        }
+        return nowNanos + suspendedNanos;
+    }
+
+    private synchronized void measureSuspension() {
+        long startNanos = monotonicNanos.getAsLong();
+        long wallNanos = wallMillis.getAsLong() * NANOS_PER_MILLI;
+        long uptime = uptimeNanos.getAsLong();
+        long endNanos = monotonicNanos.getAsLong();
+        long measuredNanos = uptime - endNanos - initialUptimeOffsetNanos;
+        if (measuredNanos - suspendedNanos > TOLERANCE_NANOS) {
+            suspendedNanos = measuredNanos;
+        }
+        // A delay between the reads lowers the result, so the next call then measures again.
+        if (endNanos - startNanos < TOLERANCE_NANOS / 2) {
+            wallOffsetNanos = wallNanos - startNanos;
+        }
+    }
+
+    private long readUptimeOffsetNanos() {
+        long nowNanos = monotonicNanos.getAsLong();
+        return uptimeNanos.getAsLong() - nowNanos;
+    }
+
+    /** The file stays open, so that a process at its limit of open files can still read it. */
+    private static Ticker createSystemTicker() {
+        try {
+            var file = new RandomAccessFile("/proc/uptime", "r");
+            return new SuspendAwareTicker(System::nanoTime, System::currentTimeMillis, () -> readUptimeNanos(file));
+        } catch (FileNotFoundException _) {
+            return Ticker.systemTicker();
+        }
+    }
+
+    private static long readUptimeNanos(RandomAccessFile file) {
+        try {
+            file.seek(0);
+            var buffer = new byte[64];
+            int length = file.read(buffer);
+            var line = new String(buffer, 0, length, StandardCharsets.US_ASCII);
+            return (long) (Double.parseDouble(line.substring(0, line.indexOf(' '))) * 1e9);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
