@@ -1,0 +1,265 @@
+#!/usr/bin/env python3
+"""Runs random faults against the replicated logs of real server processes, under load.
+
+Clients add exemptions at both sites, and import devices and readings. Meanwhile nodes are killed, paused and replaced, and
+return with old or empty disks, and snapshots purge the logs. In the end every node must have each acknowledged exemption and
+device, the nodes of a site must list the same ones, and the region must have each acknowledged reading.
+
+Exits with 0 if all checks hold, 1 on a violation, and 2 if the set-up failed. BASE_PORT selects 600 ports, and
+RECORD_DIRECTORY keeps the history and the nodes' logs.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+import urllib.parse
+from collections import Counter
+from datetime import datetime, timezone
+
+from harness import HOST, PORTS_PER_NODE, READING_INTERVAL_S, Cluster, report_check, reserve_ports, run_test, wait_until
+
+REGION = "north"
+LOG_NAMES_BY_SITE = {"center": ["center"], REGION: ["control", "readings"]}
+INITIAL_DEVICE_IDS = [f"initial-{index}" for index in range(50)]
+READINGS_HEADER = "device_id,interval_start,interval_seconds,energy_wh\n"
+RECOVERY_TIMEOUT_S = 180
+
+
+class RecoveryError(Exception):
+    """A site did not recover from a fault."""
+
+
+class Workload:
+    """One client thread per kind of change. Each records what was acknowledged."""
+
+    def __init__(self, cluster):
+        self.cluster, self.is_stopped = cluster, threading.Event()
+        self.exemption_reasons, self.device_ids, self.reading_rows = set(), set(INITIAL_DEVICE_IDS), []
+        self.first_interval_s = (int(time.time()) // READING_INTERVAL_S - 1) * READING_INTERVAL_S
+        changes = [self.import_devices, self.import_readings]
+        changes += [lambda number, site=site: self.add_exemption(number, site) for site in LOG_NAMES_BY_SITE]
+        self.threads = [threading.Thread(target=self.repeat_change, args=(change,), daemon=True) for change in changes]
+        for thread in self.threads:
+            thread.start()
+
+    def repeat_change(self, change):
+        for number in itertools.count():
+            if self.is_stopped.wait(0.2):
+                return
+            try:
+                change(number)
+            except ValueError:
+                pass  # A killed node has cut its response.
+
+    def add_exemption(self, number, site):
+        body = {"device_ids": [random.choice(INITIAL_DEVICE_IDS)], "reason": f"{site}-{number}"}
+        if self.cluster.send_request("POST", "/v1/exemptions", body, site=site, timeout_s=5).get("outcome") == "acknowledged":
+            self.exemption_reasons.add(body["reason"])
+
+    def import_devices(self, number):
+        device_ids = [f"device-{number}-{index}" for index in range(5)]
+        body = "device_id,region,device_type,rated_kw\n" + "".join(f"{name},{REGION},water_heater,3.6\n" for name in device_ids)
+        if self.cluster.send_request("POST", "/v1/devices", body, timeout_s=5).get("outcome") == "acknowledged":
+            self.device_ids.update(device_ids)
+
+    def import_readings(self, number):
+        interval_number, device_index = divmod(number, len(INITIAL_DEVICE_IDS))
+        start = datetime.fromtimestamp(self.first_interval_s - interval_number * READING_INTERVAL_S, timezone.utc)
+        row = f"{INITIAL_DEVICE_IDS[device_index]},{start:%Y-%m-%dT%H:%M:%SZ},{READING_INTERVAL_S},{1 + number % 5}\n"
+        if self.cluster.send_request("POST", "/v1/readings", READINGS_HEADER + row, timeout_s=5).get("outcome") == "acknowledged":
+            self.reading_rows.append(row)
+
+    def stop_clients(self):
+        self.is_stopped.set()
+        for thread in self.threads:
+            thread.join()
+
+
+class FaultInjector:
+    """Each fault ends before the next starts, so that at most one disk of a site is old or empty."""
+
+    def __init__(self, cluster, seed):
+        self.cluster, self.random = cluster, random.Random(seed)
+        self.port_locks, self.node_numbers, self.fault_counts = {}, itertools.count(100), Counter()
+
+    def inject_fault(self):
+        site = self.random.choice(list(LOG_NAMES_BY_SITE))
+        node_id = self.random.choice(self.cluster.node_ids[site])
+        faults = [self.restart_node, self.pause_node, self.erase_disk, self.roll_back_disk, self.replace_node, self.restart_site]
+        fault = self.random.choices(faults, weights=[3, 2, 3, 3, 1, 1])[0]
+        self.cluster.record_entry("fault", True, action=fault.__name__, node_id=node_id)
+        self.fault_counts[fault.__name__] += 1
+        fault(site, node_id)
+        self.await_recovery()
+
+    def await_recovery(self):
+        def list_unready_nodes():
+            return [node_id for node_id in self.cluster.processes if not self.cluster.is_node_ready(node_id)]
+
+        if not wait_until(lambda: not list_unready_nodes(), RECOVERY_TIMEOUT_S):
+            statuses = {node_id: self.cluster.processes[node_id].poll() for node_id in list_unready_nodes()}
+            raise RecoveryError(f"Not ready after timeout_s={RECOVERY_TIMEOUT_S}, with exit_statuses={statuses}")
+
+    def advance_logs(self, site, absent_id):
+        """Lets the others commit. Two snapshots also purge the entries that the absent node lacks."""
+        time.sleep(self.random.uniform(1, 4))
+        for _ in range(self.random.choice([0, 2])):
+            for node_id, log_name in itertools.product(self.cluster.node_ids[site], LOG_NAMES_BY_SITE[site]):
+                if node_id != absent_id:
+                    self.fault_counts["snapshot"] += self.request_snapshot(node_id, log_name)
+
+    def request_snapshot(self, node_id, log_name):
+        connection = self.cluster.open_connection(node_id, timeout_s=60)
+        try:
+            connection.request("GET", f"/v1/logs/{log_name}/snapshot", headers={"Authorization": "Bearer " + self.cluster.token})
+            response = connection.getresponse()
+            return bool(response.read()) and response.status == 200
+        finally:
+            connection.close()
+
+    def restart_with_crash(self, site, node_id):
+        """Starts the node, and may kill it or a peer during its catch-up."""
+        self.cluster.start_node(node_id)
+        if self.random.random() < 0.5:
+            time.sleep(self.random.uniform(1, 8))
+            victim_id = self.random.choice([node_id, self.random.choice(self.cluster.node_ids[site])])
+            self.kill_node(victim_id)
+            self.cluster.start_node(victim_id)
+
+    def kill_node(self, node_id, is_disk_erased=False):
+        if (exit_status := self.cluster.processes[node_id].poll()) is not None:
+            raise RecoveryError(f"node_id={node_id} has exited with exit_status={exit_status}")
+        self.cluster.kill_node(node_id, is_disk_erased)
+
+    def restart_node(self, site, node_id):
+        self.kill_node(node_id)
+        self.advance_logs(site, node_id)
+        self.restart_with_crash(site, node_id)
+
+    def pause_node(self, site, node_id):
+        self.cluster.signal_nodes([node_id], signal.SIGSTOP)
+        self.advance_logs(site, node_id)
+        self.cluster.signal_nodes([node_id], signal.SIGCONT)
+
+    def erase_disk(self, site, node_id):
+        self.kill_node(node_id, is_disk_erased=True)
+        self.advance_logs(site, node_id)
+        self.restart_with_crash(site, node_id)
+
+    def roll_back_disk(self, site, node_id):
+        """Swaps the disk with an earlier copy. The first call for a node only makes that copy."""
+        self.kill_node(node_id)
+        disk, copy = self.cluster.data_directory / "nodes" / node_id, self.cluster.work_directory / f"{node_id}.copy"
+        if not copy.exists():
+            shutil.copytree(disk, copy)
+            self.cluster.start_node(node_id)
+            self.await_recovery()
+            self.kill_node(node_id)
+        shutil.rmtree(disk)
+        shutil.copytree(copy, disk)
+        self.advance_logs(site, node_id)
+        self.restart_with_crash(site, node_id)
+
+    def restart_site(self, site, _):
+        for node_id in self.cluster.node_ids[site]:
+            self.kill_node(node_id)
+        self.cluster.start_site(site)
+
+    def replace_node(self, site, node_id):
+        """Follows docs/deployment.md, for a running node or a dead one."""
+        cluster, new_id = self.cluster, f"{site}-{next(self.node_numbers)}"
+        if self.random.random() < 0.5:
+            self.kill_node(node_id)
+        cluster.ports[new_id], self.port_locks[new_id] = reserve_ports(PORTS_PER_NODE)
+        address = ["--host", HOST, "--base-port", cluster.ports[new_id]]
+        cluster.run_cli("cluster", "add-node", new_id, "--site", site, *address, "--replace", node_id)
+        cluster.start_node(new_id)
+        if not wait_until(lambda: cluster.run_cli("log", "set-members", "--site", site, is_checked=False).returncode == 0, 120):
+            raise RecoveryError(f"set-members has not replaced node_id={node_id}")
+        cluster.node_ids[site] = [new_id if member_id == node_id else member_id for member_id in cluster.node_ids[site]]
+        if node_id in cluster.processes:
+            cluster.kill_node(node_id)
+        for restarted_id in list(cluster.processes):
+            self.await_recovery()
+            self.kill_node(restarted_id)
+            cluster.start_node(restarted_id)
+        self.port_locks.pop(node_id, None)
+
+
+def list_items(cluster, node_id, path):
+    """Returns None if the node does not answer."""
+    items, query = [], {"limit": 1000}
+    while True:
+        page = cluster.send_request("GET", f"{path}?{urllib.parse.urlencode(query)}", node_id=node_id)
+        if page["http_status"] != 200:
+            return None
+        items += page["items"]
+        if not page.get("next_cursor"):
+            return items
+        query["cursor"] = page["next_cursor"]
+
+
+def compare_replicas(cluster, path, key_name, expected_keys):
+    """Returns the violations. A change with an unknown outcome may still be on its way, so the caller repeats this."""
+    violations = []
+    for node_ids in cluster.node_ids.values():
+        items_by_node = {node_id: list_items(cluster, node_id, path) for node_id in node_ids}
+        for node_id, items in items_by_node.items():
+            if items is None:
+                violations.append(f"node_id={node_id} does not answer path={path}")
+            elif missing_keys := expected_keys - {item[key_name] for item in items}:
+                violations.append(f"node_id={node_id} lacks {len(missing_keys)}, such as {min(missing_keys)}")
+            elif items != items_by_node[node_ids[0]]:
+                violations.append(f"node_id={node_id} differs from node_id={node_ids[0]}")
+    return violations
+
+
+def check_state(cluster, workload):
+    for path, key_name, expected_keys in [
+        ("/v1/exemptions", "reason", workload.exemption_reasons),
+        ("/v1/devices", "device_id", workload.device_ids),
+    ]:
+        wait_until(lambda: not compare_replicas(cluster, path, key_name, expected_keys), 60)
+        violations = compare_replicas(cluster, path, key_name, expected_keys)
+        report_check(cluster, f"all replicas have the same, acknowledged {path}", len(expected_keys), violations)
+    report = cluster.send_request("POST", "/v1/readings?dry_run=true", READINGS_HEADER + "".join(workload.reading_rows))
+    is_complete = report.get("repeated_count") == len(workload.reading_rows)
+    report_check(cluster, "acknowledged readings are stored", len(workload.reading_rows), [] if is_complete else [str(report)])
+
+
+def run_faults(cluster, arguments):
+    cluster.import_devices([(device_id, REGION, "") for device_id in INITIAL_DEVICE_IDS])
+    injector, workload = FaultInjector(cluster, arguments.seed), Workload(cluster)
+    end_time, failures = time.time() + arguments.duration_s, []
+    try:
+        injector.await_recovery()
+        while time.time() < end_time:
+            injector.inject_fault()
+    except RecoveryError as error:
+        failures.append(str(error))
+    workload.stop_clients()
+    print(f"fault_counts={dict(injector.fault_counts)}")
+    report_check(cluster, "every node recovers", injector.fault_counts.total() - injector.fault_counts["snapshot"], failures)
+    check_state(cluster, workload)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("launcher", help="the gridshed command")
+    parser.add_argument("--voter-count", type=int, default=3, help="of the center and of the region")
+    parser.add_argument("--duration-s", type=int, default=1800)
+    parser.add_argument("--seed", type=int, default=1, help="of the faults")
+    arguments = parser.parse_args()
+    cluster_options = {"regions": (REGION,), "center_count": arguments.voter_count, "voter_count": arguments.voter_count}
+    run_test(
+        lambda cluster: run_faults(cluster, arguments), lambda: Cluster(os.path.abspath(arguments.launcher), **cluster_options)
+    )
+
+
+if __name__ == "__main__":
+    main()
