@@ -1,6 +1,7 @@
 package io.gridshed.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -50,6 +51,21 @@ class SoleVoterReplacementTest {
                                                 LogRoutes.Members.class)
                                         .nodeIdsByLog())
                                 .isEqualTo(Map.of("control", List.of("north-2"), "readings", List.of("north-2"))));
+
+                NodeConfig node = nodes.getFirst();
+                var moved = new NodeConfig(
+                        node.id(),
+                        node.site(),
+                        node.role(),
+                        "localhost",
+                        node.bindHost(),
+                        node.publicHost(),
+                        node.basePort());
+                assertThatThrownBy(() -> client.sendRequest(
+                                ApiRequest.createRequest("PUT", LogRoutes.MEMBERS_PATH)
+                                        .withJson(new LogRoutes.MembersRequest(List.of(moved))),
+                                LogRoutes.Members.class))
+                        .hasMessageContaining("at another host or port");
             }
         }
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -171,6 +172,22 @@ final class FollowerAppender extends GrpcLogAppender {
         } catch (IOException e) {
             fatalErrorHandler.accept(e);
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Call this for a member of the log. Ratis never marks a non-voter that it has added, nor a member whose sender it
+     * has restarted. It ignores the term of such a follower, and fails every membership change while that one is down.
+     */
+    void markCaughtUp() {
+        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+            try {
+                Method catchUp = getFollower().getClass().getDeclaredMethod("catchUp");
+                catchUp.setAccessible(true);
+                catchUp.invoke(getFollower());
+            } catch (ReflectiveOperationException e) {
+                throw new LinkageError("This release of Ratis marks a follower as caught up in another way", e);
+            }
         }
     }
 

@@ -73,6 +73,9 @@ final class InboundGuard extends ForwardingRaftServer {
 
     private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
         voteFilter.checkVote(RatisTypes.toVoteRequest(request));
+        if (!request.getPreVote()) {
+            checkNoTermIsBeingWritten(request.getServerRequest(), request.getCandidateTerm());
+        }
         return isInitializing(getDivision(request.getServerRequest()))
                 ? voteWhileInitializing(request)
                 : server.requestVote(request);
@@ -118,6 +121,7 @@ final class InboundGuard extends ForwardingRaftServer {
         if (request.getLeaderTerm() < minimumTerm) {
             return CompletableFuture.completedFuture(createHigherTermReply(request, minimumTerm));
         }
+        checkNoTermIsBeingWritten(request.getServerRequest(), request.getLeaderTerm());
         leaderContactTime.set(Timestamp.currentTime());
         AppendEntriesRequestProto corrected = limitCommitIndex(correctInitializingFlag(request));
         return request.getEntriesCount() == 0
@@ -127,6 +131,21 @@ final class InboundGuard extends ForwardingRaftServer {
                     checkLeaderTerm(request.getLeaderTerm());
                     return getFollowerLog(request.getServerRequest()).appendEntries(corrected);
                 });
+    }
+
+    /**
+     * A candidate writes its new term without the server's lock. A request with a higher term would write through the
+     * same temporary file, and one of the two renames would fail. The sender repeats its request or its election.
+     */
+    private void checkNoTermIsBeingWritten(RaftRpcRequestProto header, long senderTerm) throws IOException {
+        Division division = getDivision(header);
+        if (division.getInfo().isCandidate()) {
+            long term = division.getInfo().getCurrentTerm();
+            if (senderTerm > term
+                    && division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < term) {
+                throw new IOException("The replica is still writing term=" + term);
+            }
+        }
     }
 
     private void checkLeaderTerm(long leaderTerm) throws IOException {
@@ -189,6 +208,7 @@ final class InboundGuard extends ForwardingRaftServer {
         // Installation discards queued log writes without completing them, so it must not overlap an append.
         CompletableFuture<InstallSnapshotReplyProto> reply = serializer.submitWrite(() -> {
             checkLeaderTerm(request.getLeaderTerm());
+            checkNoTermIsBeingWritten(request.getServerRequest(), request.getLeaderTerm());
             leaderContactTime.set(Timestamp.currentTime());
             return CompletableFuture.completedFuture(
                     getFollowerLog(request.getServerRequest()).installSnapshot(request));

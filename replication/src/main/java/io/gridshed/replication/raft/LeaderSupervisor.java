@@ -45,6 +45,7 @@ final class LeaderSupervisor {
     void superviseLeader() {
         stepDownWithoutMajority();
         restartStoppedAppenders();
+        markMembersCaughtUp();
         handOverIfImpaired();
     }
 
@@ -80,6 +81,14 @@ final class LeaderSupervisor {
                 .filter(stoppedAppenders::contains)
                 .forEach(appender -> appender.getLeaderState().restart(appender));
         stoppedAppenders = stopped;
+    }
+
+    private void markMembersCaughtUp() {
+        List<String> memberIds =
+                replica.getMembers().stream().map(LogPeer::nodeId).toList();
+        transport.getAppenders().stream()
+                .filter(appender -> memberIds.contains(appender.getFollowerId().toString()))
+                .forEach(FollowerAppender::markCaughtUp);
     }
 
     private void handOverIfImpaired() {

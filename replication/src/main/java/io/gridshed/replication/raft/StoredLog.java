@@ -54,6 +54,7 @@ final class StoredLog implements AutoCloseable {
             finishInterruptedTruncation();
         }
         TornTail.discardTornTail(directory.getSegmentDirectory(), hasOtherVoters);
+        finishFailedPurge();
         discardSegmentsThatContradictSnapshot();
         restoreMembershipFile();
     }
@@ -135,6 +136,22 @@ final class StoredLog implements AutoCloseable {
         if (entryCount > 0 && !renamed.equals(file)) {
             LOG.warn("Renaming the truncated file={} to {}", file, renamed.getFileName());
             Files.move(file, renamed, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    /** Ratis ignores a failure to delete a purged segment, and at its next start refuses the gap after that segment. */
+    private void finishFailedPurge() throws IOException {
+        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
+        boolean isBeforeGap = false;
+        for (int index = segments.size() - 2; index >= 0; index--) {
+            LogSegmentPath segment = segments.get(index);
+            long nextStartIndex = getStartIndex(segments.get(index + 1));
+            isBeforeGap |= nextStartIndex <= snapshots.getLastEntry().getIndex() + 1
+                    && !segment.getPath().toString().endsWith("-" + (nextStartIndex - 1));
+            if (isBeforeGap) {
+                LOG.warn("Discarding file={}, which a purge has left behind", segment.getPath());
+                Files.delete(segment.getPath());
+            }
         }
     }
 

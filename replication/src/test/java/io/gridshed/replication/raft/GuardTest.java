@@ -32,6 +32,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.Timestamp;
@@ -55,6 +56,7 @@ class GuardTest {
     private LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
     private TermIndex lastEntry = TermIndex.valueOf(2, MINIMUM_INDEX);
     private final FakeCandidacy candidacy = new FakeCandidacy();
+    private boolean isWritingTerm;
     private long nowNanos;
     private Duration replyDelay = Duration.ZERO;
 
@@ -145,6 +147,21 @@ class GuardTest {
     }
 
     @Test
+    void refusesAHigherTermWhileACandidateWritesItsOwn() {
+        isWritingTerm = true;
+
+        assertThatIOException()
+                .isThrownBy(() -> inbound.requestVote(createValidVote()))
+                .withMessageContaining("still writing");
+        assertThatIOException()
+                .isThrownBy(() -> inbound.appendEntries(AppendEntriesRequestProto.newBuilder()
+                        .setServerRequest(createHeader("n0"))
+                        .setLeaderTerm(MINIMUM_TERM + 1)
+                        .build()))
+                .withMessageContaining("still writing");
+    }
+
+    @Test
     void refusesRequestsForAnotherNode() {
         RaftRpcRequestProto header = createHeader("n7");
 
@@ -213,6 +230,15 @@ class GuardTest {
             }
             if (method.getReturnType() == LifeCycle.State.class) {
                 return lifeCycleState;
+            }
+            if (method.getName().equals("isCandidate")) {
+                return isWritingTerm;
+            }
+            if (method.getName().equals("getCurrentTerm")) {
+                return MINIMUM_TERM;
+            }
+            if (method.getReturnType() == RaftStorageMetadata.class) {
+                return RaftStorageMetadata.valueOf(MINIMUM_TERM - 1, null);
             }
             if (method.getReturnType() == TermIndex.class) {
                 return lastEntry;

@@ -91,6 +91,20 @@ class MembershipTest {
         }
     }
 
+    @Test
+    void addsANodeWhileANewNonVoterIsDown() throws IOException {
+        try (var group = TestGroup.startVoters(directory, 1)) {
+            group.startNodes(group.addPeer(false));
+            group.changeMembers(0, 0, 1);
+            group.stopNodes(1);
+            group.startNodes(group.addPeer(false));
+
+            group.changeMembers(0, 0, 1, 2);
+
+            assertThat(group.readValues(2)).isEmpty();
+        }
+    }
+
     /** The failure takes the staging timeout of 30 s. */
     @Test
     void failedChangeKeepsReplicatingToNewNonVoter() throws IOException {

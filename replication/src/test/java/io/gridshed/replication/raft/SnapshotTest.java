@@ -45,6 +45,31 @@ class SnapshotTest {
         }
     }
 
+    @Test
+    void startsAlthoughAPurgeHasLeftAnOldSegment() throws IOException {
+        try (var group = new TestGroup(directory, 1, 4).createAndStart()) {
+            group.stopNodes(0);
+            Path segmentDirectory = group.openDirectory(0).getSegmentDirectory();
+            byte[] content = Files.readAllBytes(segmentDirectory.resolve("log_inprogress_0"));
+            long endIndex = group.readStoredEntries(0).getLast().getIndex();
+            List<String> expected = new ArrayList<>();
+            // Each start begins a segment.
+            while (group.readStoredEntries(0).getFirst().getIndex() <= endIndex + 1) {
+                group.startNodes(0);
+                for (int count = 0; count < 5; count++) {
+                    expected.add("value " + expected.size());
+                    group.appendValue(0, expected.getLast());
+                }
+                group.stopNodes(0);
+            }
+            Files.write(segmentDirectory.resolve("log_0-" + endIndex), content);
+
+            group.startNodes(0);
+
+            assertThat(group.readValues(0)).isEqualTo(expected);
+        }
+    }
+
     /** The leader starts the transfer while the follower is down, with more chunks than it may have outstanding. */
     @Test
     void repeatsFailedTransferOfLargeSnapshot() throws IOException {

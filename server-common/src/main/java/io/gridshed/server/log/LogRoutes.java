@@ -69,6 +69,7 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, Au
             throw new InvalidInputException("nodes must list nodes of site=" + site);
         }
         ClusterConfig config = createConfig(nodes);
+        checkMembersKeepTheirAddresses(config);
         audit.recordAction(
                 request.getPrincipal().name(),
                 "set_log_members",
@@ -78,6 +79,24 @@ public record LogRoutes(NodeContext context, Map<String, ReplicatedLog> logs, Au
             awaitChange(kind.getLogName(), log.changeMembers(kind.getPeers(config, site)));
         }
         return getMembers();
+    }
+
+    /** Ratis compares members by their identifiers, so it would report success and keep the old address. */
+    private void checkMembersKeepTheirAddresses(ClusterConfig config) {
+        for (LogKind kind : LogKind.getKinds(context.node())) {
+            List<LogPeer> members = Objects.requireNonNull(logs.get(kind.getLogName()))
+                    .getStatus()
+                    .members();
+            for (LogPeer peer : kind.getPeers(config, context.node().site())) {
+                if (members.stream()
+                        .anyMatch(member -> member.nodeId().equals(peer.nodeId())
+                                && (member.port() != peer.port()
+                                        || !member.host().equalsIgnoreCase(peer.host())))) {
+                    throw new InvalidInputException("node=" + peer.nodeId() + " is a member at another host or port."
+                            + " Replace it under a new identifier, with 'gridshed cluster add-node --replace'.");
+                }
+            }
+        }
     }
 
     private ClusterConfig createConfig(List<NodeConfig> siteNodes) {
