@@ -16,13 +16,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialExportTest {
     @Test
-    @ExpectedToFail(
-            value = "Credentials name the destination of a pending move, which a restore of the center can lose",
-            withExceptions = AssertionError.class)
     void namesThePresentOwnerDuringAPendingMove(@TempDir Path directory) throws IOException {
         try (var cluster = new RegistryCluster(directory)) {
             importDevices(cluster.services, DEVICE_HEADER + "d1,north,thermostat,3,h1");

@@ -1,7 +1,9 @@
 package io.gridshed.center;
 
+import com.google.common.collect.Streams;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -23,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
@@ -51,6 +54,21 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     public void setCutOff(boolean isCutOff) {
         isQuoteFailing = isCutOff;
         isReachable = !isCutOff;
+    }
+
+    /** Returns a real cell that has applied what this one was sent. */
+    public RegionStateMachine replayCell(long nowMillis) {
+        var cell = new RegionStateMachine();
+        Streams.concat(
+                        Stream.of(RegionStateMachine.createEntry(nowMillis).setInitializeCellId("cell")),
+                        appliedChanges.stream()
+                                .map(change -> RegionStateMachine.createEntry(nowMillis)
+                                        .setRegistryChange(change)),
+                        events.values().stream()
+                                .map(spec -> RegionStateMachine.createEntry(nowMillis)
+                                        .setEventSpec(spec)))
+                .forEachOrdered(entry -> cell.applyEntry(cell.getAppliedIndex() + 1, entry.build()));
+        return cell;
     }
 
     @Override

@@ -101,9 +101,13 @@ public final class DeviceService {
                 region -> BootstrapNodes.createNodeList(config, region).toString());
         var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
         for (int index : indexes) {
-            String region = directory.getFinalRegion(index);
+            String finalRegion = directory.getFinalRegion(index);
+            // A restore of the center can lose a pending move. If it completes, its source redirects the device.
+            String region = directory.getRegion(index);
             String nodes = bootstrapNodes.get(region);
-            if (nodes != null && (selectedRegion == null || selectedRegion.equals(region))) {
+            if (nodes != null
+                    && !finalRegion.isEmpty()
+                    && (selectedRegion == null || selectedRegion.equals(finalRegion))) {
                 String deviceId = directory.getDeviceId(index);
                 byte[] key = deriver.deriveKey(deviceId, directory.getKeyGeneration(index));
                 writer.addText(deviceId)

@@ -37,6 +37,9 @@ public final class RequestRunner {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRunner.class);
     private static final int MAX_DETAIL_LENGTH = 2000;
 
+    /** Below the delay after which the CLI repeats a request at another node. */
+    private static final Duration COPY_TIMEOUT = Duration.ofMillis(500);
+
     private final CenterReplica replica;
     private final Function<OperatorRequest, Decision> commitToLog;
 
@@ -83,9 +86,16 @@ public final class RequestRunner {
                     "The idempotency key '%s' was used for a different request".formatted(caller.requestId()));
         }
         if (decision.hasRefusal()) {
+            awaitCopy(decision);
             throw createRefusal(decision, decision.getRefusal(), decision.getRefusedRegionsList());
         }
         return decision;
+    }
+
+    /** Waits briefly for one region to store {@code decision}, which then survives a restore of the center. */
+    void awaitCopy(Decision decision) {
+        String requestId = decision.getRequestId();
+        replica.awaitOutboxCondition(requestId, COPY_TIMEOUT, state -> state.isDecisionCopied(requestId));
     }
 
     /** The center's own keys belong to no principal. */

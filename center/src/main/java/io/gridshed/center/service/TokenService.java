@@ -56,7 +56,7 @@ public final class TokenService {
                 request.role(),
                 request.expiresAt());
         TokenRecord record = toRecord(claims);
-        runner.commitRequest(caller, "issue_token", claims, operation -> {
+        Decision decision = runner.commitRequest(caller, "issue_token", claims, operation -> {
             if (request.expiresAt() != null && record.getExpiresAtMillis() <= replica.getEpochMillis()) {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT, "expires_at=" + request.expiresAt() + " is in the past"));
@@ -64,6 +64,7 @@ public final class TokenService {
                 operation.setIssueToken(record);
             }
         });
+        runner.awaitCopy(decision);
         return describeToken(record, isTokenRevoked(claims.tokenId()), authority.issueToken(claims));
     }
 
@@ -71,7 +72,7 @@ public final class TokenService {
     public OperationResponse revokeToken(Caller caller, String callerTokenId, String tokenId) {
         Checks.checkName("token_id", tokenId);
         Decision decision = runner.commitRequest(caller, "revoke_token", tokenId, operation -> {
-            // A token that was issued after a restored backup is valid, but has no record.
+            // A token that was issued after a restored backup has no record, unless a surviving cell had one.
             if (!readTokens().containsKey(tokenId) && !replica.readState(CenterState::wasRestored)) {
                 operation.setRefusal(
                         RequestRunner.createRefusal(Refusal.Reason.REASON_NOT_FOUND, "Unknown token_id: " + tokenId));

@@ -447,7 +447,21 @@ class PollingTest {
     }
 
     @Test
-    @ExpectedToFail("A restored center lacks the remote identifier of a newer event, so it cannot ask for that event")
+    void followsTheDeletionOfAnEventThatIsNewerThanTheBackup() throws IOException {
+        TestCenter center = startCenter(server.getBaseUrl());
+        Path backup = center.createBackup();
+        server.putEvent("e1", START, createEventDocument("p1", START, 500, 600));
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.stopAfterDeliveries();
+        server.events.remove("e1");
+
+        center.restoreBackup(backup);
+
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+    }
+
+    @Test
+    @ExpectedToFail("Without its recovery record, a restored center lacks an event's remote identifier")
     void cancelsARecoveredEventThatItsServerHasDeleted() throws IOException {
         TestCenter center = startCenter(server.getBaseUrl());
         center.createRecoveredEvent(EVENT_ID);

@@ -148,6 +148,23 @@ class ServerTest {
     }
 
     @Test
+    void followsTheStepsAndAmendmentsOfAnEventThatIsNewerThanTheBackup() throws IOException {
+        Path backup = center.createBackup();
+        String eventId = createEvent(START.toString(), 500, 600);
+        center.awaitEvent(eventId, _ -> true);
+        center.stopAfterDeliveries();
+
+        center.restoreBackup(backup);
+
+        center.advanceMinutes(10);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 600_000);
+        assertThat(replaceEvent(eventId, createEventDocument(programId, START, 500, 700))
+                        .status())
+                .isEqualTo(200);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 700_000);
+    }
+
+    @Test
     void deniesNoEventThatStillRuns() {
         center.createRecoveredEvent("oe-1");
 

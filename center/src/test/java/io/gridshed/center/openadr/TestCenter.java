@@ -83,6 +83,7 @@ final class TestCenter implements Closeable {
     private final List<String> regionNames;
     private Closer leader;
     private InMemoryLog log;
+    private CenterStateMachine leaderState;
 
     record Response(int status, JsonNode body, HttpHeaders headers, int byteCount) {
         String getId() {
@@ -181,6 +182,27 @@ final class TestCenter implements Closeable {
         var successor = new CenterStateMachine(new ResultVersionChains());
         startLeader(
                 successor, log.restoreInto(successor, Files.createTempDirectory(context.dataDirectory(), "snapshot")));
+    }
+
+    Path createBackup() throws IOException {
+        Path backup = Files.createTempDirectory(context.dataDirectory(), "backup");
+        leaderState.captureSnapshot().writeTo(backup);
+        return backup;
+    }
+
+    void stopAfterDeliveries() throws IOException {
+        waitUntil()
+                .until(() ->
+                        leaderState.readState(state -> state.getOutbox().countItems(regionNames, Long.MAX_VALUE) == 0));
+        leader.close();
+    }
+
+    /** Starts a stopped center from {@code backup} and the first region's state. */
+    void restoreBackup(Path backup) throws IOException {
+        var restored = new CenterStateMachine(new ResultVersionChains());
+        restored.restoreSnapshot(backup);
+        restored.recoverFromCells(Map.of("north", region.replayCell(epochMillis.get())), epochMillis.get(), "");
+        startLeader(restored, new InMemoryLog(restored));
     }
 
     /** Waits until the region holds {@code eventId} in a state that satisfies {@code condition}. */
@@ -291,6 +313,7 @@ final class TestCenter implements Closeable {
 
     private void startLeader(CenterStateMachine stateMachine, InMemoryLog newLog) {
         log = newLog;
+        leaderState = stateMachine;
         leader = Closer.create();
         var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
         var links = new RegionLinks(context, TIMEOUT);

@@ -123,9 +123,9 @@ class BackupEndToEndTest {
                 .isEqualTo("south");
         cluster.runForJson("token revoke", token.get("token_id").asText());
         assertThat(cluster.runCli("event list --token-file", tokenFile).err()).contains("revoked");
+        cluster.runForJson("token revoke t-0123456789abcdef");
         assertThat(cluster.runForJson("token list").findValuesAsText("principal"))
-                .isNotEmpty()
-                .doesNotContain("later");
+                .containsExactly("admin", "later");
         cluster.runForJson("device exempt late --reason after-restore");
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> getRegion("north").get("exempt_count").asInt() == 2);

@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Tokens that were issued or revoked after the backup. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -59,20 +57,17 @@ class RestoredTokensEndToEndTest {
 
     @Test
     @Order(2)
-    @ExpectedToFail(
-            value = "A token that was issued after the backup works, but the restored center does not list it",
-            withExceptions = AssertionFailedError.class)
     void restoredCenterListsEveryTokenThatItAccepts() throws IOException {
         String tokenId = createToken("later");
 
         restoreSite("center");
         cluster.awaitRegions();
 
-        boolean isAccepted = cluster.runCli("event list --token-file", directory.resolve("later"))
-                        .exitStatus()
-                == 0;
-        assertThat(cluster.runForJson("token list").findValuesAsText("token_id").contains(tokenId))
-                .isEqualTo(isAccepted);
+        assertThat(cluster.runCli("event list --token-file", directory.resolve("later"))
+                        .exitStatus())
+                .isZero();
+        assertThat(cluster.runForJson("token list").findValuesAsText("token_id"))
+                .contains(tokenId);
     }
 
     /** Writes the token to a file with the principal's name, and returns its identifier. */

@@ -62,9 +62,10 @@ final class CenterRecovery {
         /** Returns the newest epoch at which this cell is known to have held the device, or 0. */
         long findOwnershipEpoch(int deviceIndex, Map<Integer, Ownership> releases) {
             Ownership release = releases.get(deviceIndex);
-            return release == null
-                    ? state.getShadows().getEpoch(deviceIndex)
-                    : Math.max(release.getTransferRecord().getEpoch(), release.getRemovalEpoch());
+            if (release != null) {
+                return Math.max(release.getTransferRecord().getEpoch(), release.getRemovalEpoch());
+            }
+            return state.getRegistry().isOwned(deviceIndex) ? state.getShadows().getEpoch(deviceIndex) : 0;
         }
     }
 
@@ -84,6 +85,7 @@ final class CenterRecovery {
         List<Cell> cells = allCells.stream()
                 .filter(cell -> cell.state().isDispatchEnabled())
                 .toList();
+        long backupSequence = center.getOutbox().getLastSequence();
         raiseCounters(states.values());
         List<OutboxItem> appliedItems = new ArrayList<>();
         for (Cell cell : cells) {
@@ -103,6 +105,11 @@ final class CenterRecovery {
         cells.forEach(
                 cell -> center.getRestrictions().resendMissingRestrictions(cell.region(), cell.state(), nowMillis));
         mergeEvents(cells);
+        new RecoveryRecords(center, nowMillis)
+                .mergeRecords(allCells.stream()
+                        .flatMap(cell -> cell.parts().stream())
+                        .map(SnapshotPart::getRecoveryRecord)
+                        .filter(record -> record.getCenterSequence() > backupSequence));
         allCells.stream().filter(cell -> !cell.state().isDispatchEnabled()).forEach(this::closeLostCell);
         cells.forEach(this::mergeClosedEvents);
         center.getOpenAdr().recoverReplacements();
@@ -186,6 +193,7 @@ final class CenterRecovery {
     private void mergeDevices(List<Cell> cells) {
         Map<String, Map<Integer, Ownership>> releasesByRegion = new HashMap<>();
         cells.forEach(cell -> releasesByRegion.put(cell.region(), indexReleases(cell)));
+        cells.stream().filter(Cell::isAhead).forEach(cell -> mergeMoves(cell, cells, releasesByRegion));
         for (Cell cell : cells.stream().filter(Cell::isAhead).toList()) {
             DeviceRegistry registry = cell.state().getRegistry();
             Map<Integer, Ownership> releases = requireNonNull(releasesByRegion.get(cell.region()));
@@ -200,12 +208,6 @@ final class CenterRecovery {
                     recoverRedirectedRecord(cell, deviceIndex);
                 } else if (release == null) {
                     enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
-                    long adoptionMillis = registry.getLastAdoptionMillis(deviceIndex);
-                    enrollment.recordMove(
-                            registry.getDeviceId(deviceIndex),
-                            registry.getFormerRegion(deviceIndex, adoptionMillis - 1),
-                            cell.region(),
-                            adoptionMillis);
                 } else {
                     transfersByDestination
                             .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())
@@ -220,6 +222,30 @@ final class CenterRecovery {
             transfersByDestination.forEach(
                     (destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
         }
+    }
+
+    /** Recovers the moves into the cell's region, and each device's last move out of it, if a later owner has adopted it. */
+    private void mergeMoves(Cell cell, List<Cell> cells, Map<String, Map<Integer, Ownership>> releasesByRegion) {
+        MoveHistory moves = enrollment.getMoves();
+        cell.parts().stream()
+                .filter(SnapshotPart::hasOwnership)
+                .map(SnapshotPart::getOwnership)
+                .forEach(ownership -> {
+                    String deviceId = cell.state().getRegistry().getDeviceId(ownership.getDeviceIndex());
+                    for (int period = 0; period < ownership.getSourceRegionsCount(); period++) {
+                        String source = ownership.getSourceRegions(period);
+                        if (!source.isEmpty() && !source.equals(cell.region())) {
+                            moves.insertMove(MoveHistory.createMove(
+                                    deviceId, source, ownership.getBoundaryMillis(2 * period), 0));
+                        }
+                    }
+                    TransferRecord release = ownership.getTransferRecord();
+                    if (release.getEpoch() > 0
+                            && isHeldLater(deviceId, release.getEpoch() + 1, cells, releasesByRegion)) {
+                        moves.insertMove(MoveHistory.createMove(
+                                deviceId, cell.region(), release.getTransferMillis(), release.getEpoch() + 1));
+                    }
+                });
     }
 
     /** A rebuilt cell's redirect has the only current record of a device that its destination has not adopted yet. */

@@ -10,6 +10,7 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
@@ -163,7 +164,7 @@ public final class CenterState {
                 directory.captureSnapshot(),
                 wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
                 wrapAll(enrollment.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
-                wrapAll(enrollment.listLastMoves(), SnapshotRecord.Builder::setLastMove),
+                wrapAll(enrollment.getMoves().listMoves(), SnapshotRecord.Builder::setLastMove),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
@@ -188,7 +189,7 @@ public final class CenterState {
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
             case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
             case DEPARTED_DEVICES -> enrollment.putDepartedDevices(record.getDepartedDevices());
-            case LAST_MOVE -> enrollment.putLastMove(record.getLastMove());
+            case LAST_MOVE -> enrollment.getMoves().appendMove(record.getLastMove());
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
@@ -227,6 +228,17 @@ public final class CenterState {
         return auditLog.containsRestore();
     }
 
+    /** Returns false while the decision on {@code requestId} waits in the outbox of every region. */
+    public boolean isDecisionCopied(String requestId) {
+        return !outbox.findPendingRegions(requestId).containsAll(cells.getRegions());
+    }
+
+    void recoverDecision(Decision decision) {
+        if (findDecision(decision.getRequestId()).isEmpty()) {
+            decisions.putRecord(decision);
+        }
+    }
+
     private Decision decideOnce(OperatorRequest request, long nowMillis) {
         Decision earlier = findDecision(request.getRequestId()).orElse(null);
         if (earlier != null) {
@@ -253,6 +265,10 @@ public final class CenterState {
                 || !decision.getSubjectDevices().isEmpty()
                 || request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
             decisions.putRecord(decision);
+        }
+        List<OpenAdrObject> changedObjects = openAdr.drainChangedObjects();
+        if (entryVersion >= 4) {
+            new RecoveryRecords(this, nowMillis).sendRecords(request, decision, changedObjects);
         }
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setTimeMillis(nowMillis)
@@ -322,9 +338,14 @@ public final class CenterState {
                     "cell_id=%s already serves region=%s".formatted(cell.getCellId(), region));
         }
         cells.assignCell(cell, /* isRebuild= */ true);
+        if (entryVersion >= 4) {
+            cells.putCell(cells.getCell(region).toBuilder()
+                    .setRebuildSequence(outbox.getLastSequence())
+                    .build());
+        }
         outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
         policies.sendAllPolicies(region);
-        enrollment.sendAllDevices(region);
+        enrollment.sendAllDevices(region, nowMillis);
         restrictions.sendAllRestrictions(region);
         FinishRebuild.Builder finish = FinishRebuild.newBuilder()
                 .putAllListedResultVersions(cell.getListedResultVersionsMap())
@@ -337,6 +358,10 @@ public final class CenterState {
         }
         outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
         // After the rebuild, because a restored cell releases the devices that have left only then.
+        if (entryVersion >= 4) {
+            enrollment.sendDepartures(region, nowMillis);
+            new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
+        }
         enrollment.sendAllRedirects(region, requestId);
         if (entryVersion > 1) {
             events.recordLostCell(region);

@@ -171,6 +171,15 @@ public final class DeviceDirectory {
         return getLocation(index).ownership();
     }
 
+    /** A device that was removed, or has yet to move back, is sent to its last region, which has its newest state. */
+    String getRedirectRegion(int index, String formerRegion) {
+        String destination = getFinalRegion(index);
+        return (destination.isEmpty() || destination.equals(formerRegion))
+                        && !getRegion(index).equals(formerRegion)
+                ? getRegion(index)
+                : destination;
+    }
+
     boolean isRemoved(int index) {
         return getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_REMOVED;
     }

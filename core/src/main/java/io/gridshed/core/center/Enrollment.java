@@ -20,8 +20,10 @@ import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.OwnershipHistory;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RestoreOwnership;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,8 +60,7 @@ final class Enrollment {
     private final IntSupplier entryVersion;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
-    /** By device: the source region and the time of its last change of region. */
-    private final Map<String, TransferRecord> lastMoves = new LinkedHashMap<>();
+    private final MoveHistory moves = new MoveHistory();
 
     /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
@@ -226,6 +227,13 @@ final class Enrollment {
         }
         coveredByRestrictionId.forEach(coverage::retainDevices);
         recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
+        if (item.getSequence() <= cells.getCell(item.getRegion()).getRebuildSequence()) {
+            // The cell applied this release before it had the devices.
+            sendHistories(
+                    item.getRegion(),
+                    directory.findDevices(item.getChange().getReleaseDevices().getDeviceIdsList()),
+                    nowMillis);
+        }
     }
 
     Decision rotateKeys(String requestId, RotateKeys request) {
@@ -245,15 +253,23 @@ final class Enrollment {
     }
 
     /** Sends every device that {@code region} owns to a cell that has none. */
-    void sendAllDevices(String region) {
+    void sendAllDevices(String region, long nowMillis) {
         RoaringBitmap owned = directory.findOwnedDevices(region);
         sendEnrollment(region, "", owned);
         // The cell would otherwise claim the readings from before these moves, which the former regions count.
-        List<TransferRecord> moves = lastMoves.values().stream()
+        List<TransferRecord> lastMoves = moves.listLastMoves().stream()
                 .filter(move -> owned.contains(
                         directory.findDeviceIndex(move.getDevice().getDeviceId())))
                 .toList();
-        for (List<TransferRecord> chunk : Lists.partition(moves, Outbox.MAX_DEVICE_COUNT)) {
+        if (entryVersion.getAsInt() >= 4) {
+            sendHistories(
+                    region,
+                    directory.findDevices(
+                            Lists.transform(lastMoves, move -> move.getDevice().getDeviceId())),
+                    nowMillis);
+            return;
+        }
+        for (List<TransferRecord> chunk : Lists.partition(lastMoves, Outbox.MAX_DEVICE_COUNT)) {
             outbox.addChange(
                     region,
                     "",
@@ -262,23 +278,62 @@ final class Enrollment {
         }
     }
 
-    /** Ignores an adoption whose source is unknown, or is {@code destination} itself. */
-    void recordMove(String deviceId, String source, String destination, long transferMillis) {
-        if (!source.isEmpty() && !source.equals(destination)) {
-            putLastMove(TransferRecord.newBuilder()
-                    .setDevice(DeviceRecord.newBuilder().setDeviceId(deviceId))
-                    .setSourceRegion(source)
-                    .setTransferMillis(transferMillis)
-                    .build());
+    MoveHistory getMoves() {
+        return moves;
+    }
+
+    /** Tells a rebuilt cell when it owned the devices that have left it, and numbers their releases. */
+    void sendDepartures(String region, long nowMillis) {
+        sendHistories(
+                region,
+                Bitmaps.filterBitmap(
+                        getDepartedDevices(region),
+                        index -> directory.getOwnership(index) != DeviceOwnership.DEVICE_OWNERSHIP_OWNED
+                                || !directory.getRegion(index).equals(region)),
+                nowMillis);
+    }
+
+    /** A pending release counts as done at {@code nowMillis}. Its confirmation corrects that time. */
+    private void sendHistories(String region, RoaringBitmap devices, long nowMillis) {
+        if (devices.isEmpty()) {
+            return;
         }
-    }
-
-    List<TransferRecord> listLastMoves() {
-        return List.copyOf(lastMoves.values());
-    }
-
-    void putLastMove(TransferRecord move) {
-        lastMoves.put(move.getDevice().getDeviceId(), move);
+        // A device that no region owns gets a higher epoch with its next adoption.
+        long releaseEpoch = cells.drawEpoch();
+        List<OwnershipHistory> histories = new ArrayList<>();
+        for (int index : devices) {
+            String deviceId = directory.getDeviceId(index);
+            String lastRegion = directory.getRegion(index);
+            boolean isOwned = directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED;
+            TransferRecord removal = removedDevices.get(deviceId);
+            OwnershipHistory.Builder history = isOwned
+                    ? moves.describeOwnership(deviceId, region, List.of(), lastRegion)
+                    : moves.describeOwnership(
+                            deviceId,
+                            region,
+                            List.of(MoveHistory.createMove(
+                                    deviceId,
+                                    lastRegion,
+                                    removal == null ? nowMillis : removal.getTransferMillis(),
+                                    releaseEpoch)),
+                            "");
+            if (isOwned && lastRegion.equals(region)) {
+                history.getDeviceBuilder().setDeviceId(deviceId);
+            } else {
+                history.setDevice(directory.getRecord(index))
+                        .setDestinationRegion(directory.getRedirectRegion(index, region));
+            }
+            if (history.getBoundaryMillisCount() > 0) {
+                histories.add(history.build());
+            }
+        }
+        for (List<OwnershipHistory> chunk : Lists.partition(histories, Outbox.MAX_DEVICE_COUNT)) {
+            outbox.addChange(
+                    region,
+                    "",
+                    RegistryChange.newBuilder()
+                            .setRestoreOwnership(RestoreOwnership.newBuilder().addAllHistories(chunk)));
+        }
     }
 
     /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
@@ -462,12 +517,21 @@ final class Enrollment {
         if (records.isEmpty()) {
             return;
         }
+        // Reserved for the releases of a source that is rebuilt later.
+        long releaseEpoch = entryVersion.getAsInt() >= 4 ? cells.drawEpoch() : 0;
         AdoptDevices.Builder adoption = AdoptDevices.newBuilder().setEpoch(cells.drawEpoch());
         for (TransferRecord record : records) {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
             directory.setOwner(index, region);
-            if (entryVersion.getAsInt() > 1) {
-                recordMove(directory.getDeviceId(index), record.getSourceRegion(), region, record.getTransferMillis());
+            String source = record.getSourceRegion();
+            if (entryVersion.getAsInt() > 1 && !source.isEmpty() && !source.equals(region)) {
+                TransferRecord move = MoveHistory.createMove(
+                        directory.getDeviceId(index), source, record.getTransferMillis(), releaseEpoch);
+                if (entryVersion.getAsInt() >= 4) {
+                    moves.appendMove(move);
+                } else {
+                    moves.replaceMoves(move);
+                }
             }
             adoption.addRecords(
                     entryVersion.getAsInt() > 1

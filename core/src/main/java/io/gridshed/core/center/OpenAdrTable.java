@@ -32,6 +32,9 @@ public final class OpenAdrTable {
     private final Map<String, OpenAdrObject> objects = new LinkedHashMap<>();
     private final EventTable events;
 
+    /** What the present request has changed. */
+    private final List<OpenAdrObject> changedObjects = new ArrayList<>();
+
     OpenAdrTable(EventTable events) {
         this.events = events;
     }
@@ -53,7 +56,7 @@ public final class OpenAdrTable {
         if (decision.hasRefusal()) {
             return decision;
         }
-        putObject(change.getObject());
+        changeObject(change.getObject());
         Decision.Builder result = decision.toBuilder();
         if (entryVersion >= OPERATOR_TRACKING_VERSION) {
             return result.addAllEvents(
@@ -138,7 +141,19 @@ public final class OpenAdrTable {
     private void updateLink(OpenAdrObject object, Consumer<EventLink.Builder> update) {
         OpenAdrObject.Builder successor = object.toBuilder().setChangeCount(object.getChangeCount() + 1);
         update.accept(successor.getLinkBuilder());
-        putObject(successor.build());
+        changeObject(successor.build());
+    }
+
+    private void changeObject(OpenAdrObject object) {
+        putObject(object);
+        changedObjects.add(object);
+    }
+
+    /** Returns the objects that requests have changed since the last call, deleted ones included. */
+    List<OpenAdrObject> drainChangedObjects() {
+        List<OpenAdrObject> drained = List.copyOf(changedObjects);
+        changedObjects.clear();
+        return drained;
     }
 
     /** The first dispatch event of an OpenADR event has that event's identifier. */

@@ -85,6 +85,13 @@ public final class Outbox {
                 .sum();
     }
 
+    /** Returns the number of items that have an effect in {@code region}. */
+    public int countChanges(String region) {
+        return (int) getItems(region).values().stream()
+                .filter(item -> !item.getChange().hasStoreRecoveryRecord())
+                .count();
+    }
+
     /** Returns the number of items of all regions that enroll devices. */
     public long countEnrollments() {
         return itemsByRegion.values().stream()
@@ -272,9 +279,11 @@ public final class Outbox {
             // A cell takes these only alone.
             case REDIRECTED_DEVICES, ADOPTION -> MAX_DEVICE_COUNT;
             case CHANGE, CONTENT_NOT_SET ->
-                Math.max(
-                        item.getChange().getReleaseDevices().getDeviceIdsCount(),
-                        item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
+                item.getChange().hasRestoreOwnership()
+                        ? MAX_DEVICE_COUNT
+                        : Math.max(
+                                item.getChange().getReleaseDevices().getDeviceIdsCount(),
+                                item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
         };
     }
 

@@ -92,15 +92,10 @@ public final class RegistryMessages {
         return change.build();
     }
 
-    /** A device that was removed, or has yet to move back, is sent to its last region, which has its newest state. */
     private RedirectDevices createRedirects(OutboxItem item) {
         RedirectDevices.Builder redirects = RedirectDevices.newBuilder();
         for (int index : Bitmaps.decodeBitmap(item.getRedirectedDevices())) {
-            String destination = directory.getFinalRegion(index);
-            if ((destination.isEmpty() || destination.equals(item.getRegion()))
-                    && !directory.getRegion(index).equals(item.getRegion())) {
-                destination = directory.getRegion(index);
-            }
+            String destination = directory.getRedirectRegion(index, item.getRegion());
             if (!destination.equals(item.getRegion())) {
                 redirects.addDevices(directory.getRecord(index)).addDestinationRegions(destination);
             }

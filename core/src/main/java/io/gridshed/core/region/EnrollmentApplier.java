@@ -124,26 +124,30 @@ final class EnrollmentApplier {
                 .createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT)
                 .build();
         for (int position = 0; position < redirects.getDevicesCount(); position++) {
-            DeviceRecord record = redirects.getDevices(position);
-            int previousCount = data.devices.getDeviceIds().getCount();
-            int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
-            if (deviceIndex == previousCount) {
-                data.shadows.setShadow(deviceIndex, unnumbered);
-            } else if (data.registry.isOwned(deviceIndex)) {
-                continue;
-            }
-            recordWriter.setRecord(deviceIndex, record);
-            // A cell with no record of the device has one empty period of ownership.
-            data.devices.putOwnership(data.devices
-                    .findOwnership(deviceIndex)
-                    .map(Ownership::toBuilder)
-                    .orElseGet(() -> createFirstOwnership(deviceIndex).addBoundaryMillis(0))
-                    .setDestinationRegion(redirects.getDestinationRegions(position))
-                    .setRemovalEpoch(
-                            redirects.getDestinationRegions(position).isEmpty() ? data.header.getFenceEpoch() : 0)
-                    .build());
+            redirectDevice(redirects.getDevices(position), redirects.getDestinationRegions(position), unnumbered);
         }
         data.devices.publishDevices();
+    }
+
+    /** Returns the device's index. A new device gets {@code firstShadow}, and an owned one is left as it is. */
+    int redirectDevice(DeviceRecord record, String destination, Shadow firstShadow) {
+        int previousCount = data.devices.getDeviceIds().getCount();
+        int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
+        if (deviceIndex == previousCount) {
+            data.shadows.setShadow(deviceIndex, firstShadow);
+        } else if (data.registry.isOwned(deviceIndex)) {
+            return deviceIndex;
+        }
+        recordWriter.setRecord(deviceIndex, record);
+        // A cell with no record of the device has one empty period of ownership.
+        data.devices.putOwnership(data.devices
+                .findOwnership(deviceIndex)
+                .map(Ownership::toBuilder)
+                .orElseGet(() -> createFirstOwnership(deviceIndex).addBoundaryMillis(0))
+                .setDestinationRegion(destination)
+                .setRemovalEpoch(destination.isEmpty() ? data.header.getFenceEpoch() : 0)
+                .build());
+        return deviceIndex;
     }
 
     /** Adds the stored record of each released device, so that a repeated request gets the same answer. */

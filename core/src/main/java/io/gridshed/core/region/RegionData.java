@@ -32,6 +32,7 @@ final class RegionData {
     final AdoptedChargeStore adoptedCharges = new AdoptedChargeStore();
     final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();
+    final RecoveryRecordStore recoveryRecords = new RecoveryRecordStore();
     final FragmentAssembler fragments = new FragmentAssembler();
     final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
 
@@ -64,6 +65,7 @@ final class RegionData {
                 adoptedCharges.captureParts(),
                 candidates.captureParts(),
                 auditLog.captureParts(),
+                recoveryRecords.captureParts(),
                 fragments.captureParts(),
                 ImmutableSortedSet.copyOf(revokedTokenIds).stream()
                         .map(id ->
@@ -108,6 +110,7 @@ final class RegionData {
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case ADOPTED_CHARGES -> adoptedCharges.restoreCharges(part.getAdoptedCharges());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
+            case RECOVERY_RECORD -> recoveryRecords.putRecord(part.getRecoveryRecord());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
         }

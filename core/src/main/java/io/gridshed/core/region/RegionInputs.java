@@ -149,6 +149,15 @@ public final class RegionInputs {
             case ADOPTION_PART -> change.getAdoptionPart().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case RESTORE_ADOPTIONS ->
                 change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);
+            case RESTORE_OWNERSHIP ->
+                change.getRestoreOwnership().getHistoriesList().forEach(history -> {
+                    checkDeviceRecord(history.getDevice());
+                    checkRange("boundary_count", history.getBoundaryMillisCount(), 1, Integer.MAX_VALUE);
+                    checkSameLength(
+                            "source_regions",
+                            history.getSourceRegionsCount(),
+                            (history.getBoundaryMillisCount() + 1) / 2);
+                });
             case REDIRECT_DEVICES -> {
                 RedirectDevices redirects = change.getRedirectDevices();
                 redirects.getDevicesList().forEach(RegionInputs::checkDeviceRecord);
@@ -163,6 +172,7 @@ public final class RegionInputs {
                                     && !part.hasSetEpoch()
                                     && !part.hasAdoptDevices()
                                     && !part.hasAdoptionPart()
+                                    && !part.hasRestoreOwnership()
                                     && !part.hasRedirectDevices(),
                             "A batch cannot hold change=%s",
                             part.getChangeCase());
@@ -170,7 +180,12 @@ public final class RegionInputs {
                 });
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
-            case FINISH_REBUILD, RELEASE_DEVICES, NARROW_RESTRICTION, REMOVE_RESTRICTIONS, REVOKE_TOKENS -> {}
+            case FINISH_REBUILD,
+                    RELEASE_DEVICES,
+                    NARROW_RESTRICTION,
+                    REMOVE_RESTRICTIONS,
+                    REVOKE_TOKENS,
+                    STORE_RECOVERY_RECORD -> {}
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");
         }
     }

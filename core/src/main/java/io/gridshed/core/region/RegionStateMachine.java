@@ -13,6 +13,7 @@ import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EarlierResults;
@@ -182,8 +183,13 @@ public final class RegionStateMachine implements RegionState {
 
     /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
     public boolean isWorkDue(long timeMillis) {
+        return isWorkDue(timeMillis, /* isTimeUnconfirmed= */ false);
+    }
+
+    /** @param isTimeUnconfirmed as in {@code AdvanceTimeEntry} */
+    public boolean isWorkDue(long timeMillis, boolean isTimeUnconfirmed) {
         RegionData currentData = data;
-        return currentData.restrictions.isEndDue(timeMillis)
+        return (!isTimeUnconfirmed && currentData.restrictions.isEndDue(timeMillis))
                 || currentData.programs.isSeasonDue(timeMillis)
                 || currentData.events.getUnfinishedEvents().stream()
                         .anyMatch(tracked -> EventLifecycle.isWorkDue(tracked, timeMillis));
@@ -420,7 +426,7 @@ public final class RegionStateMachine implements RegionState {
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {
-                advanceTime(context, entry.getAdvanceTime().getIsElapsedTimeInDoubt());
+                advanceTime(context, entry.getAdvanceTime());
                 yield success;
             }
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
@@ -446,11 +452,15 @@ public final class RegionStateMachine implements RegionState {
         }
     }
 
-    private void advanceTime(EntryContext context, boolean isElapsedTimeInDoubt) {
-        data.restrictions.removeEndedRestrictions(context.timeMillis());
+    private void advanceTime(EntryContext context, AdvanceTimeEntry advance) {
+        if (!advance.getIsTimeUnconfirmed()) {
+            data.restrictions.removeEndedRestrictions(context.timeMillis());
+        }
         data.programs.startDueSeasons(context);
         var lifecycle = new EventLifecycle(data, context);
-        data.events.getUnfinishedEvents().forEach(tracked -> lifecycle.advanceEvent(tracked, isElapsedTimeInDoubt));
+        data.events
+                .getUnfinishedEvents()
+                .forEach(tracked -> lifecycle.advanceEvent(tracked, advance.getIsElapsedTimeInDoubt()));
     }
 
     private void notifyListeners(RoaringBitmap changedDevices, List<RegionEvent> changedEvents) {

@@ -108,6 +108,11 @@ final class RegistryChangeApplier {
                 change.getRestoreAdoptions()
                         .getRecordsList()
                         .forEach(new RestoreApplier(data, context)::restoreAdoption);
+            case RESTORE_OWNERSHIP -> new RestoreApplier(data, context).restoreOwnership(change.getRestoreOwnership());
+            case STORE_RECOVERY_RECORD ->
+                data.recoveryRecords.putRecord(change.getStoreRecoveryRecord().toBuilder()
+                        .setCenterSequence(change.getCenterSequence())
+                        .build());
             case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->

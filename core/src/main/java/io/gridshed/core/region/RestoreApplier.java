@@ -8,11 +8,16 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.OwnershipHistory;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RestoreOwnership;
+import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -89,6 +94,75 @@ final class RestoreApplier {
                     .setSourceRegions(ownership.getSourceRegionsCount() - 1, move.getSourceRegion())
                     .build());
         }
+    }
+
+    /** Takes the center's periods of ownership, and releases each device that has left from the lost cell's commands. */
+    void restoreOwnership(RestoreOwnership change) {
+        Map<Long, Shadow> releasesByEpoch = new HashMap<>();
+        var enrollment = new EnrollmentApplier(data, context);
+        for (OwnershipHistory history : change.getHistoriesList()) {
+            String deviceId = history.getDevice().getDeviceId();
+            int deviceIndex = data.registry.findDeviceIndex(deviceId);
+            boolean isKnown = deviceIndex != DeviceIdTable.NOT_FOUND;
+            boolean isOwned = isKnown && data.registry.isOwned(deviceIndex);
+            if (isOwned != (history.getBoundaryMillisCount() % 2 == 1)) {
+                continue;
+            }
+            if (!isOwned) {
+                Shadow release = releasesByEpoch.computeIfAbsent(
+                        history.getReleaseEpoch(),
+                        epoch -> context.withEpoch(epoch)
+                                .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
+                                .build());
+                if (isKnown && data.shadows.getShadow(deviceIndex).getEpoch() < release.getEpoch()) {
+                    data.shadows.setShadow(deviceIndex, release);
+                }
+                deviceIndex = enrollment.redirectDevice(history.getDevice(), history.getDestinationRegion(), release);
+            }
+            data.devices.putOwnership(mergeHistory(deviceIndex, history));
+            data.devices.publishDevices();
+        }
+    }
+
+    /** The cell's own periods hold up to the center's first move, since the center may lack earlier ones. */
+    private Ownership mergeHistory(int deviceIndex, OwnershipHistory history) {
+        Ownership.Builder ownership = data.devices
+                .findOwnership(deviceIndex)
+                .map(Ownership::toBuilder)
+                .orElseGet(() -> EnrollmentApplier.createFirstOwnership(deviceIndex));
+        List<Long> boundaries = new ArrayList<>(ownership.getBoundaryMillisList());
+        boundaries.removeIf(millis -> millis >= history.getFirstMoveMillis());
+        List<Long> laterBoundaries = new ArrayList<>(history.getBoundaryMillisList());
+        if (boundaries.size() % 2 == 1) {
+            long startMillis = boundaries.removeLast();
+            LogGap gap = Iterables.getLast(data.header.getLogGapsList(), LogGap.getDefaultInstance());
+            if (history.getIsFirstSource()) {
+                laterBoundaries.set(0, startMillis);
+            } else if (deviceIndex < gap.getDeviceCount()
+                    && startMillis < gap.getStartMillis()
+                    && gap.getStartMillis() < history.getFirstMoveMillis()) {
+                // The device left after the backup, which proves the period up to its own time.
+                boundaries.addAll(List.of(startMillis, gap.getStartMillis()));
+            }
+        } else if (history.getIsFirstSource() && Iterables.getLast(boundaries, 0L) > 0) {
+            // No site knows when the device returned.
+            laterBoundaries.set(0, history.getFirstMoveMillis());
+        }
+        int periodCount = boundaries.size() / 2;
+        List<String> sources = new ArrayList<>(ownership.getSourceRegionsList().subList(0, periodCount));
+        sources.addAll(history.getSourceRegionsList());
+        if (history.getIsFirstSource()
+                && periodCount < ownership.getSourceRegionsCount()
+                && ownership.getBoundaryMillis(2 * periodCount) == laterBoundaries.getFirst()) {
+            sources.set(periodCount, ownership.getSourceRegions(periodCount));
+        }
+        return ownership
+                .clearBoundaryMillis()
+                .addAllBoundaryMillis(boundaries)
+                .addAllBoundaryMillis(laterBoundaries)
+                .clearSourceRegions()
+                .addAllSourceRegions(sources)
+                .build();
     }
 
     /** Ends the ownership of the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */

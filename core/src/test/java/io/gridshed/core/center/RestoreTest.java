@@ -201,7 +201,9 @@ class RestoreTest {
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("cancelled")));
         fixture.deliverEvents("north");
         fixture.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t1"));
-        fixture.deliverNextItem("north");
+        while (!fixture.getCell("north").isTokenRevoked("t1")) {
+            assertThat(fixture.deliverNextItem("north")).isTrue();
+        }
 
         restoreSites(backup, Set.of(CENTER));
         fixture.deliverEvents("north", "south");

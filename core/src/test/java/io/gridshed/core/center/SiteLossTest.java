@@ -190,11 +190,11 @@ class SiteLossTest {
     }
 
     @Test
-    @ExpectedToFail("No other site has the center's refusals, so a restore forgets those after the backup")
     void refusesTheReplayOfARefusedRequestAfterARestore() {
         List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
         OperatorRequest.Builder request = OperatorRequest.newBuilder()
                 .setRequestId("replayed")
+                .setTokenId("t-1")
                 .setAddRestriction(
                         Restriction.newBuilder().setRestrictionId("medical").addDeviceIds("d1"));
         center.submitRequest(request);
@@ -207,7 +207,49 @@ class SiteLossTest {
     }
 
     @Test
-    @ExpectedToFail("A rebuilt cell learns only a device's last move, and sends earlier readings to the wrong region")
+    @ExpectedToFail(
+            value = "No site has a refusal whose record reached no region",
+            withExceptions = AssertionError.class)
+    void refusesTheReplayOfARequestThatWasRefusedWhileEveryRegionWasCutOff() {
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        OperatorRequest.Builder request =
+                OperatorRequest.newBuilder().setRequestId("replayed").setTokenId("t-1");
+        CreateEvent.Builder creation = CreateEvent.newBuilder()
+                .setEvent(EventRecord.newBuilder()
+                        .setEventId("E1")
+                        .setTargetWatts(200)
+                        .setStartMillis(START_MILLIS)
+                        .setEndMillis(START_MILLIS + HOUR_MILLIS));
+        center.submitRequest(request.setCreateEvent(creation.clone().addUnreachableRegions("north")));
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.submitRequest(request.setCreateEvent(creation.putCapacityWatts("north", 300)))
+                        .hasRefusal())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A region's own exemption that the center had not merged is lost with the cell's disks",
+            withExceptions = AssertionError.class)
+    void keepsAnUnmergedRegionalExemptionThroughTheLossOfTheCell() {
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder()
+                        .setAddRestriction(Restriction.newBuilder()
+                                .setRestrictionId("medical")
+                                .addDeviceIds("d1")));
+
+        rebuildCell(center.restoreCell("north", backup));
+
+        assertThat(center.isExempt("north", "d1")).isTrue();
+    }
+
+    @Test
     void ownsTheEarlierStayOfADeviceAfterARebuild() {
         center.importDevices("north", "", "d1");
         moveDevice("d1", "south");
@@ -220,7 +262,6 @@ class SiteLossTest {
     }
 
     @Test
-    @ExpectedToFail("A rebuilt cell has no numbered release for a device that had left it")
     void releasesADeviceThatLeftBeforeARebuild() {
         center.importDevices("north", "", "d1");
         moveDevice("d1", "south");
@@ -256,9 +297,6 @@ class SiteLossTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A rebuilt cell does not know when it owned a removed device, and never takes its earlier readings",
-            withExceptions = AssertionError.class)
     void ownsTheReadingsOfARemovedDeviceAfterARebuild() {
         center.importDevices("north", "", "d1");
         moveDevice("d1", "");
@@ -267,6 +305,51 @@ class SiteLossTest {
 
         assertThat(center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1")))
                 .isGreaterThan(START_MILLIS);
+    }
+
+    @Test
+    void numbersTheReleaseOfADepartedDeviceBetweenTheLostCellAndTheNewOwner() {
+        center.importDevices("south", "", "d1");
+        moveDevice("d1", "north");
+        long lostEpoch = center.getCell("north").getEpoch();
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        moveDevice("d1", "west");
+        center.restoreCenter(centerBackup);
+
+        rebuildCell(center.restoreCell("north", backup));
+
+        assertThat(getShadowEpoch("north")).isStrictlyBetween(lostEpoch, getShadowEpoch("west"));
+        assertThat(center.getCell("north")
+                        .getRegistry()
+                        .getFormerRegion(center.getCellIndex("north", "d1"), START_MILLIS))
+                .isEqualTo("south");
+        moveDevice("d1", "north");
+        assertThat(getShadowEpoch("north")).isGreaterThan(getShadowEpoch("west"));
+    }
+
+    @Test
+    void endsTheOwnershipWhereTheAdoptionBeginsIfTheMoveWasPendingAtTheRebuild() {
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d1").setDestinationRegion("south")));
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.createCell("north", "rebuilt")));
+        center.nowMillis += HOUR_MILLIS;
+        center.sendEpoch("north");
+
+        center.deliverAllItems();
+
+        assertThat(center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1")))
+                .isEqualTo(center.getCell("south")
+                        .getRegistry()
+                        .getLastAdoptionMillis(center.getCellIndex("south", "d1")));
+        assertThat(getShadowEpoch("north")).isStrictlyBetween(0L, getShadowEpoch("south"));
+    }
+
+    private long getShadowEpoch(String region) {
+        return center.getCell(region).getShadows().getEpoch(center.getCellIndex(region, "d1"));
     }
 
     private void moveDevice(String deviceId, String destination) {

@@ -200,8 +200,12 @@ public final class ControlLog implements ControlPlane {
             optOutAppend = logFailure("opt-outs", appendQueuedOptOuts());
         }
         boolean isInDoubt = clock.isElapsedTimeInDoubt();
-        if (timeAppend.isDone() && (isInDoubt || (isLeader() && state.isWorkDue(getRegionTimeMillis())))) {
-            var advance = AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(isInDoubt);
+        boolean isUnconfirmed = !clock.isConfirmed();
+        if (timeAppend.isDone()
+                && (isInDoubt || (isLeader() && state.isWorkDue(getRegionTimeMillis(), isUnconfirmed)))) {
+            var advance = AdvanceTimeEntry.newBuilder()
+                    .setIsElapsedTimeInDoubt(isInDoubt)
+                    .setIsTimeUnconfirmed(isUnconfirmed);
             timeAppend = logFailure(
                     "a time advance",
                     appendEntry(entry -> entry.setAdvanceTime(advance)).thenRun(clock::clearDoubt));

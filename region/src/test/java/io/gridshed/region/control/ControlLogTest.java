@@ -256,6 +256,35 @@ class ControlLogTest {
     }
 
     @Test
+    void endsNoExemptionAfterARestartUntilAnotherSiteConfirmsTheTime() {
+        var _ = control.applyRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(3)
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("x")
+                        .addDeviceIds("d2")
+                        .setEndMillis(START_MILLIS + 3_600_000))
+                .build());
+        time.stepWallClock(Duration.ofHours(2));
+        var restartedClock = new RegionClock(time, 1, true);
+        restartedClock.applyComparison(new SiteComparison.Uncontradicted(false), 0);
+        var restarted = new ControlLog(log, state, restartedClock, observations, time);
+
+        for (int count = 0; count < 3; count++) {
+            restartedClock.applySamples(List.of(), state.getLoggedTimeMillis());
+            restarted.runMaintenance();
+        }
+        long appliedIndex = state.getAppliedIndex();
+        restarted.runMaintenance();
+
+        assertThat(state.getLoggedTimeMillis()).isGreaterThan(START_MILLIS + 3_600_000);
+        assertThat(state.getExemptDevices()).containsExactly(2);
+        assertThat(state.getAppliedIndex()).isEqualTo(appliedIndex);
+        restartedClock.applyComparison(new SiteComparison.Uncontradicted(true), 0);
+        restarted.runMaintenance();
+        assertThat(state.getExemptDevices()).isEmpty();
+    }
+
+    @Test
     void refusesAppendWhileClockIsInvalid() {
         time.advanceTime(Duration.ofMinutes(2));
 

@@ -87,8 +87,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                 if (upload != null) {
                     checkOwnerHasReading(home, intervalStartMillis, holders);
                 }
-                if (context.model().readings.mayBeReplaced(key)
-                        || (holders.size() > 1 && context.model().readings.hasLostOwnershipHistory(home.deviceId))) {
+                if (context.model().readings.mayBeReplaced(key)) {
                     continue;
                 }
                 if (upload != null) {
@@ -124,7 +123,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         boolean isAtOwner = holders.stream()
                 .map(StoredReadings::registry)
                 .anyMatch(registry -> registry.isOwnedAt(registry.findDeviceIndex(home.deviceId), startMillis));
-        if (!isAtOwner && (holders.isEmpty() || !context.model().readings.hasLostOwnershipHistory(home.deviceId))) {
+        if (!isAtOwner) {
             context.observer()
                     .reportViolation(
                             "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"

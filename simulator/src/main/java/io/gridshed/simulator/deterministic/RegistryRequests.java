@@ -202,10 +202,7 @@ final class RegistryRequests extends RequestSource {
                     .skip(1)
                     .flatMap(Splitter.on(',')::splitToStream)
                     .toList();
-            // Credentials name the destination of a pending move, which a restore of the center can lose.
-            if (fields.isEmpty()
-                    || !ConvergenceChecker.isOwner(
-                            cluster.getCellState(fields.getLast()).getRegistry(), home.deviceId)) {
+            if (fields.isEmpty()) {
                 operator.retryLater("credentials of " + home.deviceId, () -> installCredentials(home, isNewUnit));
                 return;
             }
@@ -230,8 +227,7 @@ final class RegistryRequests extends RequestSource {
     /** A removed device can still upload the readings that began before its removal. */
     private void awaitUploads(SimulatedHome home, long removalMillis, Runnable nextStep) {
         boolean isOffline = !home.getImpairment().equals(HomeNetwork.Impairment.NONE);
-        if ((isOffline || home.hasReadingBefore(removalMillis))
-                && !model.readings.hasLostOwnershipHistory(home.deviceId)) {
+        if (isOffline || home.hasReadingBefore(removalMillis)) {
             operator.retryLater(
                     "uploads of the removed " + home.deviceId, () -> awaitUploads(home, removalMillis, nextStep));
         } else {

@@ -73,12 +73,6 @@ public final class ReadingModel {
         return !getCorrections(key).listWrites().isEmpty();
     }
 
-    /** Returns whether a lost cell may have been the only one that knew when it owned the device. */
-    public boolean hasLostOwnershipHistory(String deviceId) {
-        Set<String> regions = registry.findRegions(deviceId);
-        return regions.size() > 1 && !Collections.disjoint(regions, rebuildMicrosByRegion.keySet());
-    }
-
     /** Returns whether a read within the closed period may return {@code wattHours}. */
     public boolean isPossibleValue(Key key, int wattHours, long fromMicros, long toMicros) {
         Upload upload = uploads.get(key);

@@ -1,0 +1,204 @@
+package io.gridshed.core.center;
+
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.region.proto.RecoveryRecord;
+import io.gridshed.core.region.proto.RegistryChange;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Sends the cells the state that no region needs but a restored center would lack, and merges it back: refusals, decisions on
+ * events, issued tokens, and OpenADR programs and events.
+ */
+final class RecoveryRecords {
+    private final CenterState center;
+    private final long nowMillis;
+
+    RecoveryRecords(CenterState center, long nowMillis) {
+        this.center = center;
+        this.nowMillis = nowMillis;
+    }
+
+    /**
+     * Sends what {@code request} has changed. The decision comes last, so a cell that has it also has the rest.
+     *
+     * @param changedObjects the OpenADR objects as the request left them
+     */
+    void sendRecords(OperatorRequest request, Decision decision, List<OpenAdrObject> changedObjects) {
+        Collection<String> regions = center.getCells().getRegions();
+        for (EventRecord event : decision.getEventsList()) {
+            // The cells have replaced_event_ids, which can be long.
+            sendRecord(
+                    regions,
+                    "",
+                    "event " + event.getEventId(),
+                    SnapshotRecord.newBuilder().setEvent(event.toBuilder().clearReplacedEventIds()));
+        }
+        List<OpenAdrObject> objects = changedObjects.stream()
+                .filter(object -> object.getType() != OpenAdrObject.Type.TYPE_REPORT)
+                .toList();
+        objects.forEach(object -> sendObject(regions, object));
+        if (request.hasIssueToken() && !decision.hasRefusal()) {
+            sendToken(regions, request.getIssueToken());
+        }
+        // A registry change can be lost although another region has its decision, whose replay would then acknowledge
+        // it.
+        boolean isRecoverable = decision.hasRefusal()
+                || decision.getEventsCount() > 0
+                || request.hasCancelEvents()
+                || request.hasIssueToken()
+                || !objects.isEmpty();
+        // No client replays the center's own requests.
+        if (isRecoverable && !request.getTokenId().isEmpty()) {
+            sendRecord(
+                    regions,
+                    decision.getRequestId(),
+                    "decision " + decision.getRequestId(),
+                    SnapshotRecord.newBuilder().setDecision(decision));
+        }
+    }
+
+    /** Sends the tokens and the unfinished OpenADR objects to a cell that has lost its records. */
+    void sendCurrentRecords(String region) {
+        center.getPolicies().listTokens().stream()
+                .filter(token -> !token.getRole().isEmpty())
+                .forEach(token -> sendToken(List.of(region), token));
+        center.getOpenAdr().listAllObjects().stream()
+                .filter(object -> object.getType() == OpenAdrObject.Type.TYPE_PROGRAM
+                        || object.getLink().getStepsList().stream().anyMatch(step -> nowMillis < step.getEndMillis()))
+                .forEach(object -> sendObject(List.of(region), object));
+    }
+
+    private void sendToken(Collection<String> regions, TokenRecord token) {
+        sendRecord(
+                regions,
+                "",
+                "token " + token.getTokenId(),
+                SnapshotRecord.newBuilder().setToken(token));
+    }
+
+    /** An object can be large and changes at each step, so only its newest version waits for a cut-off region. */
+    private void sendObject(Collection<String> regions, OpenAdrObject object) {
+        String key = "openadr " + object.getId();
+        regions.forEach(region -> center.getOutbox()
+                .removeItems(
+                        region,
+                        item -> item.getChange()
+                                .getStoreRecoveryRecord()
+                                .getKey()
+                                .equals(key)));
+        sendRecord(regions, "", key, SnapshotRecord.newBuilder().setOpenadrObject(object));
+    }
+
+    private void sendRecord(Collection<String> regions, String requestId, String key, SnapshotRecord.Builder content) {
+        RecoveryRecord record = RecoveryRecord.newBuilder()
+                .setKey(key)
+                .setContent(content.build().toByteString())
+                .build();
+        regions.forEach(region -> center.getOutbox()
+                .addChange(region, requestId, RegistryChange.newBuilder().setStoreRecoveryRecord(record)));
+    }
+
+    /**
+     * Merges the records that are newer than the backup, once the cells' events are merged. An event that no cell has stays
+     * lost, and so do the objects and decisions that name it.
+     */
+    void mergeRecords(Stream<RecoveryRecord> records) {
+        Map<String, SnapshotRecord> newestByKey = new LinkedHashMap<>();
+        records.sorted(Comparator.comparingLong(RecoveryRecord::getCenterSequence))
+                .forEachOrdered(record -> newestByKey.put(
+                        record.getKey(),
+                        parseMessage(
+                                SnapshotRecord.parser(), record.getContent().toByteArray(), "A recovery record")));
+        Collection<SnapshotRecord> newest = newestByKey.values();
+        newest.stream().filter(SnapshotRecord::hasToken).forEach(record -> mergeToken(record.getToken()));
+        newest.stream().filter(SnapshotRecord::hasEvent).forEach(record -> mergeEvent(record.getEvent()));
+        newest.stream()
+                .filter(SnapshotRecord::hasOpenadrObject)
+                .map(SnapshotRecord::getOpenadrObject)
+                .filter(object -> object.getLink().getEventIdsList().stream()
+                        .allMatch(
+                                eventId -> center.getEvents().findEvent(eventId).isPresent()))
+                .sorted(Comparator.comparingLong(OpenAdrObject::getCreatedMillis))
+                .forEachOrdered(center.getOpenAdr()::putObject);
+        newest.stream()
+                .filter(SnapshotRecord::hasDecision)
+                .map(SnapshotRecord::getDecision)
+                .filter(decision -> decision.getEventsList().stream().allMatch(this::isRecovered))
+                .forEach(center::recoverDecision);
+    }
+
+    private void mergeToken(TokenRecord token) {
+        PolicyTable policies = center.getPolicies();
+        boolean isRevoked = policies.findToken(token.getTokenId())
+                .filter(TokenRecord::getIsRevoked)
+                .isPresent();
+        policies.putToken(token.toBuilder().setIsRevoked(isRevoked).build());
+        if (token.getIsRevoked() && !isRevoked) {
+            policies.revokeToken("", token.getTokenId());
+        }
+    }
+
+    /** Adds what a cell's revision lacks, and repeats a cancel or amend that had reached no surviving region of the event. */
+    private void mergeEvent(EventRecord record) {
+        EventTable events = center.getEvents();
+        EventRecord known = events.findEvent(record.getEventId()).orElse(null);
+        if (known == null) {
+            return;
+        }
+        EventRecord current = events.putEvent(known.toBuilder()
+                .setName(record.getName())
+                .clearNamedRegions()
+                .addAllNamedRegions(record.getNamedRegionsList())
+                .clearLeftOutRegions()
+                .addAllLeftOutRegions(record.getLeftOutRegionsList())
+                .setQuotedCapacityWatts(record.getQuotedCapacityWatts())
+                .setUnreportedRatedWatts(record.getUnreportedRatedWatts())
+                .build());
+        if (record.getRevision() <= current.getRevision()) {
+            return;
+        }
+        events.putEvent(
+                current.toBuilder().setRevision(record.getRevision() - 1).build());
+        if (record.getIsCancelled()) {
+            events.cancelEvent(
+                    events.findEvent(record.getEventId()).orElseThrow(),
+                    record.getCancelRampMillis(),
+                    record.getCancelMillis());
+            return;
+        }
+        AmendEvent amend = AmendEvent.newBuilder()
+                .setEventId(record.getEventId())
+                .setTargetWatts(record.getTargetWatts())
+                .setStartMillis(record.getStartMillis())
+                .setEndMillis(record.getEndMillis())
+                .setRestoreWindowMillis(record.getRestoreWindowMillis())
+                .setCommandLimitPercent(record.getCommandLimitPercent())
+                .build();
+        if (events.amendEvent(amend, nowMillis, /* isReversible= */ true).hasRefusal()) {
+            events.putEvent(current);
+        }
+    }
+
+    private boolean isRecovered(EventRecord decided) {
+        return center.getEvents()
+                .findEvent(decided.getEventId())
+                .filter(event -> decided.getRevision() <= event.getRevision()
+                        && decided.getSharesMap()
+                                .keySet()
+                                .containsAll(event.getSharesMap().keySet()))
+                .isPresent();
+    }
+}
