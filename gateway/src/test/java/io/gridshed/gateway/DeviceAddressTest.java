@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests change the address to which a node pushes. */
 class DeviceAddressTest {
@@ -55,9 +54,6 @@ class DeviceAddressTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A copy of a sync that arrives first from another address diverts the device's pushes",
-            withExceptions = AssertionError.class)
     void pushesToDeviceWhoseSyncWasOvertakenByACopy() {
         cell.unreachableDeviceCount = 1;
         device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
@@ -66,6 +62,19 @@ class DeviceAddressTest {
         for (Request request : cell.requests) {
             deliverRequest(request, OTHER_PORT);
             deliverRequest(request, cell.getDeviceAddress(0).getPort());
+        }
+
+        assertPushArrives();
+    }
+
+    @Test
+    void pushesToDeviceWhoseSyncsAreOvertakenByCopiesFromChangingAddresses() {
+        int devicePort = cell.getDeviceAddress(0).getPort();
+        for (int copyPort : new int[] {OTHER_PORT, OTHER_PORT + 1, OTHER_PORT + 1, OTHER_PORT + 2}) {
+            Request sync = interceptRequest(MessageKind.SYNC);
+            deliverRequest(sync, copyPort);
+            deliverRequest(sync, copyPort + 100);
+            deliverRequest(sync, devicePort);
         }
 
         assertPushArrives();

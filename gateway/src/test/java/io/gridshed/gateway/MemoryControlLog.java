@@ -85,6 +85,10 @@ final class MemoryControlLog {
                 .setAddedDevices(Bitmaps.encodeBitmap(devices))));
     }
 
+    void amendEnd(long endMillis) {
+        appendEntry(entry -> entry.setEventSpec(event.toBuilder().setRevision(2).setEndMillis(endMillis)));
+    }
+
     void cancelEvent() {
         appendEntry(entry -> entry.setEventSpec(event.toBuilder().setRevision(2).setIsCancelled(true)));
     }

@@ -55,6 +55,19 @@ class PushTest {
     }
 
     @Test
+    void pushesAnAmendWhoseNewEndHasAlreadyPassed() {
+        var cell = SimulatedCell.connectDevices(50, Map.of());
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(10_000);
+        assertThat(cell.countCurtailingDevices()).isEqualTo(50);
+
+        cell.log.amendEnd(cell.clock.getEpochMillis() - 5000);
+        cell.runFor(2000);
+
+        assertThat(cell.countCurtailingDevices()).isZero();
+    }
+
+    @Test
     void standbyReachesDevicesOfSilentlyFailedPrimary() {
         assertThat(countReachedWithFailedNode("delayed_standby")).isEqualTo(DEVICE_COUNT);
         assertThat(countReachedWithFailedNode("both")).isEqualTo(DEVICE_COUNT);

@@ -46,7 +46,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final DeviceSlots slots;
     private final SessionReplacements replacements;
     private final SessionTable sessions = new SessionTable();
-    private final AddressTable addresses = new AddressTable();
+    private final PushAddresses addresses = new PushAddresses();
     private final PeerAddress pushDestination = new PeerAddress();
     private final NodeEndpoint endpoint;
     private final ReleaseTokenIssuer tokens;
@@ -125,7 +125,12 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
                     repeatAfterBarrier(deviceIndex, Arrays.copyOf(array, length), sender.createCopy());
                 }
             }
-            case REPLAY -> counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
+            case REPLAY -> {
+                counters.incrementCount(GatewayCounter.MESSAGES_REPLAYED);
+                if (kind == DatagramHeader.Kind.REQUEST && slot >= 0) {
+                    addresses.recordReplay(slot, sender);
+                }
+            }
             case UNAUTHENTIC, MALFORMED -> counters.incrementCount(GatewayCounter.MESSAGES_INVALID);
         }
     }
@@ -136,6 +141,9 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         if (endpoint.writePush(deviceIndex, slot, state, deliverByMillis, writer) != NodeEndpoint.NO_SESSION) {
             addresses.readAddress(slot, pushDestination);
             sendWritten(pushDestination, writeDeadlineNanos);
+            if (addresses.tryReadSecondAddress(slot, pushDestination)) {
+                sendWritten(pushDestination, writeDeadlineNanos);
+            }
         }
     }
 
@@ -228,7 +236,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     /** A probe or a malformed request may have overtaken the device's first sync, and neither sets an address. */
     private void updateAddress(int slot, Exchange exchange) {
         if (exchange.message.isNewest() || !addresses.hasAddress(slot)) {
-            addresses.setAddress(slot, exchange.sender);
+            addresses.recordNewestRequest(slot, exchange.sender);
         }
     }
 

@@ -251,7 +251,8 @@ final class PushScheduler {
                 return false;
             }
 
-            if (state.expiresAtMillis() <= regionTimeMillis || sessions.isOptedOut(slot, deviceIndex)) {
+            // A curtailment that has expired is pushed too, because it ends the longer lease that the device may hold.
+            if (sessions.isOptedOut(slot, deviceIndex)) {
                 return false;
             }
         }
