@@ -6,6 +6,7 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -61,6 +62,20 @@ class MovedDeviceTest extends AgentTestBase {
         network.runFor(300_000);
 
         assertThat(home.agent.getAppliedSequenceNumber().epoch()).isEqualTo(3);
+    }
+
+    @Test
+    void uploadsOverMqttWhileUdpIsBlocked() {
+        destination = new TestRegion(network, "x", "y", "z");
+        region.redirectTarget = destination.nodeList;
+        home.blocksUdp = true;
+        home.bootDevice();
+        home.enableMqtt(/* isOnlyTransport= */ false);
+
+        network.runFor(3_600_000);
+
+        assertThat(destination.storedReadings).hasSizeGreaterThan(50);
+        assertThat(region.storedReadings).isEmpty();
     }
 
     private void moveAndCurtail(boolean usesMqtt) {
