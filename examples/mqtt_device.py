@@ -118,7 +118,8 @@ class Heater:
     def advance_time(self) -> None:
         now_ms = get_uptime_ms()
         elapsed_ms, self.metered_until_ms = now_ms - self.metered_until_ms, now_ms
-        self.state.energy_j += self.get_status()["power_w"] * elapsed_ms / 1000
+        power_w, was_curtailing = self.get_status()["power_w"], self.is_curtailing
+        self.state.energy_j += power_w * elapsed_ms / 1000
         self.curtailed_ms += elapsed_ms if self.is_curtailing else 0
         lower, upper = self.get_time_bounds()
         if self.curtailment and upper >= self.curtailment["expires_at_ms"]:
@@ -132,21 +133,31 @@ class Heater:
             logging.info("curtailment %s", "started" if is_due else "ended")
         if self.clock_sample:
             region_ms = int((lower + upper) / 2)
-            self.begin_interval(region_ms - region_ms % self.interval_ms)
+            # After a sleep, the end of the elapsed time belongs to the new interval.
+            late_ms = min(region_ms % self.interval_ms, elapsed_ms)
+            self.begin_interval(
+                region_ms - region_ms % self.interval_ms,
+                self.state.energy_j - power_w * late_ms / 1000,
+                late_ms if was_curtailing else 0,
+            )
 
-    def begin_interval(self, start_ms: int) -> None:
-        """Records the previous interval if it was measured from start to end."""
+    def begin_interval(self, start_ms: int, energy_j: float, curtailed_ms: int) -> None:
+        """Records the previous interval if it was measured from start to end.
+
+        energy_j is the total at start_ms, and curtailed_ms counts from then.
+        """
         previous_ms, state = self.interval_start_ms, self.state
         if previous_ms is not None and start_ms <= previous_ms:
             return
         is_consecutive = previous_ms == start_ms - self.interval_ms
         is_unused = start_ms - self.interval_ms >= state.next_interval_start_ms
         if is_consecutive and is_unused and self.interval_start_energy_j is not None:
+            previous_curtailed_ms = self.curtailed_ms - curtailed_ms
             start_wh = self.interval_start_energy_j // 3600
             reading = {
                 "start_ms": previous_ms,
-                "energy_wh": int(state.energy_j // 3600 - start_wh),
-                "curtailed_s": min(self.curtailed_ms, self.interval_ms) // 1000,
+                "energy_wh": int(energy_j // 3600 - start_wh),
+                "curtailed_s": min(previous_curtailed_ms, self.interval_ms) // 1000,
                 "epoch": state.epoch,
                 "index": state.index,
             }
@@ -155,8 +166,8 @@ class Heater:
             state.next_interval_start_ms = start_ms
             state.save_to(self.state_file)
             logging.info("recorded %s", json.dumps(reading))
-        self.interval_start_ms, self.curtailed_ms = start_ms, 0
-        self.interval_start_energy_j = state.energy_j if is_consecutive else None
+        self.interval_start_ms, self.curtailed_ms = start_ms, curtailed_ms
+        self.interval_start_energy_j = energy_j if is_consecutive else None
 
     def create_upload(self, max_count: int) -> Message:
         """Returns the oldest readings, up to the first gap."""

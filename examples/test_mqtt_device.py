@@ -134,6 +134,12 @@ class HeaterTest(unittest.TestCase):
         selector.learn_nodes(["x", "y", "z"])
         self.assertEqual({selector.select_node() for _ in range(3)}, {"x", "y", "z"})
 
+    def test_divides_a_sleep_between_the_intervals_that_it_spans(self) -> None:
+        for self.uptime_ms in (0, 1000, 300_000, 500_000, 700_000, 900_000):
+            self.heater.advance_time()
+        readings = self.heater.create_upload(12)["readings"]
+        self.assertEqual([reading["energy_wh"] for reading in readings], [375, 375])
+
     def test_records_only_whole_intervals(self) -> None:
         for self.uptime_ms in range(0, 800_000, 1000):
             self.heater.advance_time()
