@@ -1,5 +1,7 @@
 package io.gridshed.simulator.report;
 
+import org.jspecify.annotations.Nullable;
+
 /** The confirmation times of a set of selected devices. */
 final class ReachSamples {
     static final int WINDOW_SECONDS = 60;
@@ -19,6 +21,12 @@ final class ReachSamples {
 
     int getConfirmedCount() {
         return confirmedCount;
+    }
+
+    /** Returns null without an online device. */
+    @Nullable
+    Double getMaximumSeconds() {
+        return onlineLatencies.getPercentile(100);
     }
 
     Report.Reach buildReach() {

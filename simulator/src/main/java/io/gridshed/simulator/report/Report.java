@@ -61,6 +61,8 @@ public record Report(
             @JsonProperty("worst_region_applied_p99_s") @Nullable
             Double worstRegionAppliedP99Seconds,
 
+            @JsonProperty("slowest_applied_s") @Nullable Double slowestAppliedSeconds,
+
             @JsonProperty("reach_p50_s") @Nullable Double reachP50Seconds,
             @JsonProperty("reach_p95_s") @Nullable Double reachP95Seconds,
             @JsonProperty("reach_p99_s") @Nullable Double reachP99Seconds,

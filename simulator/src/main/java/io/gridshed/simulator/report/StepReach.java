@@ -138,6 +138,7 @@ final class StepReach {
                 firstAppliedSeconds,
                 findMaximum(appliedRegions, Report.Reach::p95Seconds),
                 findMaximum(appliedRegions, Report.Reach::p99Seconds),
+                findMaximum(regionAppliedSamples, ReachSamples::getMaximumSeconds),
                 fleet.p50Seconds(),
                 fleet.p95Seconds(),
                 fleet.p99Seconds(),

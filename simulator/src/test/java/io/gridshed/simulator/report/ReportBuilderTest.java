@@ -88,6 +88,7 @@ class ReportBuilderTest {
             assertThat(step.reachP50Seconds()).isEqualTo(2);
             assertThat(step.reachP95Seconds()).isEqualTo(5);
             assertThat(step.reachP99Seconds()).isEqualTo(70);
+            assertThat(step.slowestAppliedSeconds()).isGreaterThanOrEqualTo(step.worstRegionAppliedP99Seconds());
             assertThat(step.worstRegion()).isEqualTo("south");
             assertThat(step.worstRegionReachP95Seconds()).isInfinite();
             assertThat(step.confirmedFractionAt60Seconds()).isEqualTo(98 / 102.0);
