@@ -11,3 +11,6 @@
 **Cost.** A pipe that closes early, as with `head`, now gives that message and status too.
 
 **Test.** `OutputFailureTest`.
+
+**What failed.** The first fix turned every success into exit status 1, which means that nothing changed. An independent test of the clients repeated an `event create` for that reason, and
+got two events. A command that may have changed the cluster now exits with 3, and prints its outcome and idempotency key to standard error (`OutputFailureTest`).

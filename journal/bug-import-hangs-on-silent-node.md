@@ -8,6 +8,7 @@
 
 **Fix.** Once the response has begun, a minute of silence ends the command with exit status 3. A node reports at least every 30 s while it waits for a region.
 
-**Not covered.** A node that stops before its first report is still awaited for an hour, because it sends nothing while it checks the file.
+That left a node that stops before its first report, because a node sends nothing while it checks the file. The client now probes `/health/live` on a second connection every 5 s
+meanwhile. After four failures in a row it closes the upload and tries the next node. A shorter timeout for the upload would have ended a large file on a slow link.
 
-**Test.** `ApiRequestTest` checks only the two timeouts; a test of the behavior would take a minute.
+**Tests.** `ClientFailoverTest.stopsWaitingForAnImportWhoseNodeAnswersNoProbe`. `ApiRequestTest` checks the two timeouts.

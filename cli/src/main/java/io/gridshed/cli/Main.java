@@ -18,6 +18,9 @@ import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.fleet.FleetCommand;
 import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
+import io.gridshed.cli.operator.DownloadCommand;
+import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
@@ -112,9 +115,20 @@ public final class Main {
         // Neither stream throws, so a truncated export would otherwise look complete.
         if (commandLine.getOut().checkError() || System.out.checkError()) {
             System.err.println("gridshed: cannot write to standard output; the output is incomplete");
-            return exitStatus == ExitStatus.SUCCESS ? ExitStatus.FAILURE : exitStatus;
+            if (exitStatus == ExitStatus.SUCCESS) {
+                return mayChangeCluster(commandLine) ? ExitStatus.PENDING : ExitStatus.FAILURE;
+            }
         }
         return exitStatus;
+    }
+
+    /** {@link ExitStatus#FAILURE} says that nothing changed, so a script would repeat such a command under a new key. */
+    private static boolean mayChangeCluster(CommandLine commandLine) {
+        Object command =
+                commandLine.getParseResult().asCommandLineList().getLast().getCommand();
+        return command instanceof OperatorCommand
+                && !(command instanceof DownloadCommand)
+                && !(command instanceof ListCommand);
     }
 
     public static CommandLine createCommandLine() {

@@ -112,14 +112,15 @@ public final class EventCommand {
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
             LocalTimes times = getTimes();
-            Instant reference = null;
+            EventSummary event = null;
             if (LocalTimes.isLocal(start) || LocalTimes.isLocal(end)) {
-                EventSummary event = client.getEventStatus(eventId).event();
+                event = client.getEventStatus(eventId).event();
                 times = times.selectRegions(event.sharesMw().keySet());
-                reference = start == null ? event.end() : event.start();
             }
-            Instant startTime = times.parseTime("--start", start, reference);
-            Instant endTime = times.parseTime("--end", end, startTime == null ? reference : startTime);
+            Instant startTime = times.parseTime("--start", start, event == null ? null : event.start());
+            Instant endTime = startTime == null && event != null
+                    ? times.parseAmendedEnd("--end", end, event.start(), event.end())
+                    : times.parseTime("--end", end, startTime);
             return client.amendEvent(
                     idempotencyKey,
                     eventId,

@@ -5,6 +5,7 @@ import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.core.format.EnumNames;
 import java.io.IOException;
 import java.util.UUID;
 import picocli.CommandLine.Option;
@@ -51,6 +52,11 @@ public abstract class ChangeCommand extends OperatorCommand {
                     .addField("Idempotency key", response.requestId())
                     .printTable(out, times);
         });
+        if (getOut().checkError() || System.out.checkError()) {
+            getErr().printf(
+                            "outcome=%s idempotency_key=%s%n",
+                            EnumNames.formatConstant(response.outcome()), idempotencyKey);
+        }
         return getExitStatus(response.outcome());
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.cli.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.csv.Timestamps;
@@ -7,6 +9,7 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.server.console.Session;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -72,6 +75,17 @@ public final class LocalTimes {
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("%s='%s' %s".formatted(option, text, e.getMessage()), e);
         }
+    }
+
+    /** Parses an event's new end. A time without a date is on the day of {@code end}, or the day before if that is nearer and after {@code start}. */
+    public @Nullable Instant parseAmendedEnd(String option, @Nullable String text, Instant start, Instant end) {
+        Instant sameDay = parseTime(option, text, end);
+        if (sameDay == null || !sameDay.isAfter(end.plus(Duration.ofHours(12)))) {
+            return sameDay;
+        }
+        Instant dayBefore = requireNonNull(
+                parseTime(option, text, end.atZone(getOutputZone()).minusDays(1).toInstant()));
+        return dayBefore.isAfter(start) ? dayBefore : sameDay;
     }
 
     /** Returns the zone of the first region concerned. Output always states its UTC offset. */

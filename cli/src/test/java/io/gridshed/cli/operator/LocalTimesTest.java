@@ -40,4 +40,17 @@ class LocalTimesTest {
                 .hasMessageContaining("occurs twice");
         assertThat(times.parseTime("--start", "2026-11-01 01:30-06:00")).isEqualTo("2026-11-01T07:30:00Z");
     }
+
+    @Test
+    void takesAnEarlierEndOfAnOvernightEventOnTheDayOfItsStart() {
+        LocalTimes north = times.selectRegions(List.of("north"));
+        Instant start = Instant.parse("2026-07-01T22:00:00-05:00");
+        Instant end = Instant.parse("2026-07-02T01:00:00-05:00");
+
+        assertThat(north.parseAmendedEnd("--end", "23:30", start, end)).isEqualTo("2026-07-02T04:30:00Z");
+        assertThat(north.parseAmendedEnd("--end", "00:30", start, end)).isEqualTo("2026-07-02T05:30:00Z");
+        assertThat(north.parseAmendedEnd("--end", "14:00", start, end)).isEqualTo("2026-07-02T19:00:00Z");
+        assertThat(north.parseAmendedEnd("--end", "2026-07-02 23:30", start, end))
+                .isEqualTo("2026-07-03T04:30:00Z");
+    }
 }
