@@ -15,6 +15,6 @@ The outbox's sequence was the first choice for "started", but an import can leav
 
 **Cost.** One more entry and two stored decisions per import. A program that reuses one key for the same file now imports it once.
 
-**Not covered.** A client that sends no key, or a new one, to a node that is paused before it reads the request. A stale medical list can add a removed exemption again, which curtails nobody.
+**Not covered.** A node that is paused before it reads the request was [fixed later](bug-paused-node-takes-abandoned-file.md).
 
 **Tests.** `ProtectiveImportTest`: `keepsARemovalThatFollowsAnImportWhichAPausedNodeCommitsAgain` and `changesNothingWhenACompleteImportIsRepeatedUnderItsKey`.

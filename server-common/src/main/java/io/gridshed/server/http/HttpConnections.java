@@ -1,9 +1,11 @@
 package io.gridshed.server.http;
 
 import io.gridshed.client.auth.Permission;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.node.ConnectionBudget;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +15,7 @@ import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.AbstractEndPoint;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /** Applies a {@link ConnectionBudget} and {@link TransferDeadline}s to the TLS connections of the HTTPS port. */
@@ -85,10 +88,34 @@ final class HttpConnections implements Connection.Listener {
         budget.markIdle(getSocketEndPoint(exchange));
     }
 
+    /**
+     * Throws if the client has closed its connection. A paused node reads a whole file from the socket's buffer, long after its
+     * client has sent it to another node and gone on to later changes. Call it at the end of the request's body.
+     */
+    static void checkClientWaiting(Context exchange) {
+        int byteCount;
+        try {
+            byteCount = getTlsEndPoint(exchange).fill(BufferUtil.allocate(1));
+        } catch (IOException _) {
+            byteCount = -1;
+        }
+        if (byteCount < 0) {
+            throw new InvalidInputException("The client closed the connection before its file was read");
+        }
+        if (byteCount > 0) {
+            // The byte was the first of a pipelined request, which the client repeats on a new connection.
+            exchange.header("Connection", "close");
+        }
+    }
+
     private static EndPoint getSocketEndPoint(Context exchange) {
-        Connection connection = ServletContextRequest.getServletContextRequest(exchange.req())
+        return ((EndPoint.Wrapper) getTlsEndPoint(exchange)).unwrap();
+    }
+
+    private static EndPoint getTlsEndPoint(Context exchange) {
+        return ServletContextRequest.getServletContextRequest(exchange.req())
                 .getConnectionMetaData()
-                .getConnection();
-        return ((EndPoint.Wrapper) connection.getEndPoint()).unwrap();
+                .getConnection()
+                .getEndPoint();
     }
 }

@@ -213,6 +213,10 @@ public final class HttpServer implements AutoCloseable {
     private void handleRequest(Route route, Context exchange, @Nullable Principal principal, TransferDeadline deadline)
             throws IOException {
         Runnable confirmToken = () -> tokenGuard.confirmToken(route, exchange, principal);
+        Runnable checkFileEnd = () -> {
+            confirmToken.run();
+            HttpConnections.checkClientWaiting(exchange);
+        };
         long contentLength = exchange.req().getContentLengthLong();
         boolean isStreamed = route.maxBodyBytes() > Route.MAX_JSON_BODY_BYTES;
         if (isStreamed) {
@@ -224,7 +228,7 @@ public final class HttpServer implements AutoCloseable {
                         deadline.wrapInput(exchange.bodyInputStream()),
                         contentLength,
                         route.maxBodyBytes(),
-                        isStreamed ? confirmToken : () -> {});
+                        isStreamed ? checkFileEnd : () -> {});
         if (isStreamed) {
             writeResponse(route, exchange, input, principal, deadline);
             return;

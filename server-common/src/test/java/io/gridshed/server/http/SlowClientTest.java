@@ -16,12 +16,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that stop in the middle of a request or of a response. */
 class SlowClientTest {
@@ -29,6 +33,9 @@ class SlowClientTest {
 
     private final CountDownLatch handlerEnd = new CountDownLatch(1);
     private final AtomicLong writeCount = new AtomicLong();
+    private final CompletableFuture<Void> pauseStart = new CompletableFuture<>();
+    private final CompletableFuture<Void> pauseEnd = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> isBodyComplete = new CompletableFuture<>();
     private SocketTestServer server;
 
     @BeforeEach
@@ -50,6 +57,19 @@ class SlowClientTest {
                         Route.defineRoute("POST", "/import", Permission.ADMINISTER, "Import")
                                 .acceptStream(MediaTypes.CSV, 1L << 30)
                                 .respondWithJson(Integer.class, countBytes),
+                        Route.defineRoute("POST", "/paused-import", Permission.ADMINISTER, "Import after a pause")
+                                .acceptStream(MediaTypes.CSV, 1L << 30)
+                                .respondWithJson(Integer.class, request -> {
+                                    pauseStart.complete(null);
+                                    pauseEnd.join();
+                                    try {
+                                        isBodyComplete.complete(
+                                                request.openBody().readAllBytes().length == 1);
+                                    } finally {
+                                        isBodyComplete.complete(false);
+                                    }
+                                    return 0;
+                                }),
                         Route.defineRoute("GET", "/export", Permission.READ_DEVICES, "Export without end")
                                 .respondWithStream(MediaTypes.CSV, (_, output) -> {
                                     try {
@@ -138,5 +158,21 @@ class SlowClientTest {
         server.advanceClock(Duration.ofSeconds(15));
 
         assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).contains("live");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void takesAFileAfterAPauseOnlyIfItsClientStillWaits(boolean isClientWaiting) throws IOException {
+        Socket socket = server.sendHead("POST /paused-import", ADMINISTRATOR, "Content-Length: 1");
+        socket.getOutputStream().write(',');
+        pauseStart.join();
+
+        if (!isClientWaiting) {
+            socket.close();
+        }
+        pauseEnd.complete(null);
+
+        assertThat(isBodyComplete.join()).isEqualTo(isClientWaiting);
     }
 }
