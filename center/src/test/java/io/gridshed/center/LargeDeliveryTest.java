@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +64,35 @@ class LargeDeliveryTest {
         assertThat(cluster.replica.<Set<String>>readState(
                         state -> state.getRestrictions().findCoveredRegions("x")))
                 .isEmpty();
+    }
+
+    @Test
+    void exemptsADeviceBeforeTheBacklogOfAPartitionIsDelivered() throws IOException {
+        cluster.north.isReachable = false;
+        importDevices(
+                cluster.shortTimeoutServices,
+                IntStream.range(0, 200_000)
+                        .mapToObj("e%d,north,battery,5,\n"::formatted)
+                        .collect(Collectors.joining("", DEVICE_HEADER, "")));
+        String deviceId = DEVICE_IDS.getFirst();
+        cluster.shortTimeoutServices
+                .exemptions()
+                .addExemption(
+                        RegistryCluster.createCaller(),
+                        ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of(deviceId), "dialysis"));
+        var deviceCountAtExemption = new CompletableFuture<Integer>();
+        cluster.north.changeListener = () -> {
+            if (cluster.north.isExempt(deviceId)) {
+                deviceCountAtExemption.complete(
+                        cluster.north.state.getRegistry().getDeviceCount());
+            }
+        };
+
+        cluster.north.isReachable = true;
+        cluster.awaitConvergence();
+
+        assertThat(deviceCountAtExemption.getNow(-1)).isBetween(10_000, 200_000);
+        assertThat(cluster.north.state.getRegistry().getDeviceCount()).isEqualTo(210_000);
     }
 
     @Test

@@ -7,10 +7,12 @@ import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.server.region.proto.GetDeviceStatusRequest;
 import io.gridshed.server.region.proto.GetRegionStatusRequest;
 import io.gridshed.server.region.proto.ListLocalActionsRequest;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc;
+import io.gridshed.server.region.proto.RegionDeviceStatus;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.registry.LocalActionPages;
 import io.grpc.Status;
@@ -23,6 +25,8 @@ import java.util.function.Supplier;
 final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final RegionStateMachine state = new RegionStateMachine();
     volatile boolean isReachable = true;
+    /** Runs after each registry change, before the next one. */
+    volatile Runnable changeListener = () -> {};
 
     StateMachineRegion() {
         applyEntry(entry -> entry.setInitializeCellId("cell"));
@@ -43,7 +47,18 @@ final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlSer
 
     @Override
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
-        answerCall(observer, () -> applyEntry(entry -> entry.setRegistryChange(change)));
+        answerCall(observer, () -> applyChange(change));
+    }
+
+    @Override
+    public void getDeviceStatus(GetDeviceStatusRequest request, StreamObserver<RegionDeviceStatus> observer) {
+        answerCall(observer, () -> {
+            int deviceIndex = state.getRegistry().findDeviceIndex(request.getDeviceId());
+            return RegionDeviceStatus.newBuilder()
+                    .setIsOwned(state.getRegistry().isOwned(deviceIndex))
+                    .addAllRestrictions(state.findRestrictions(deviceIndex))
+                    .build();
+        });
     }
 
     @Override
@@ -58,6 +73,12 @@ final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlSer
 
     synchronized boolean isExempt(String deviceId) {
         return state.getExemptDevices().contains(state.getRegistry().findDeviceIndex(deviceId));
+    }
+
+    private synchronized ControlResult applyChange(RegistryChange change) {
+        ControlResult result = applyEntry(entry -> entry.setRegistryChange(change));
+        changeListener.run();
+        return result;
     }
 
     private synchronized ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {

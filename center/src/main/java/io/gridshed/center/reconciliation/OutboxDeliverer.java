@@ -3,6 +3,7 @@ package io.gridshed.center.reconciliation;
 import com.google.common.collect.Iterables;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.Outbox;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -52,6 +54,11 @@ final class OutboxDeliverer {
     private final RegionLink link;
     private final CellSupervisor supervisor;
 
+    /** The items up to this one need no further early copy. */
+    private long earlyCopySequence;
+
+    private CompletableFuture<?> earlyCopy = CompletableFuture.completedFuture(null);
+
     private record Batch(List<OutboxItem> items, Fence fence) {
         long getLastSequence() {
             return items.getLast().getSequence();
@@ -81,11 +88,13 @@ final class OutboxDeliverer {
     /** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
     void deliverItems() {
         Deque<Attempt> inFlight = new ArrayDeque<>();
+        earlyCopySequence = 0;
         do {
             replica.awaitCondition(IDLE_TIMEOUT, state -> isRecordDue(inFlight) || canSendBatch(state, inFlight));
             if (isRecordDue(inFlight)) {
                 recordDeliveries(inFlight);
             }
+            sendEarlyCopy(inFlight);
             sendBatches(inFlight);
         } while (!inFlight.isEmpty());
     }
@@ -105,6 +114,31 @@ final class OutboxDeliverer {
 
     private static boolean isRecordDue(Deque<Attempt> inFlight) {
         return !inFlight.isEmpty() && inFlight.getFirst().answer().isDone();
+    }
+
+    /** Sends a copy of the exemptions and revocations that the next batch does not reach. If it fails, they arrive in order. */
+    private void sendEarlyCopy(Deque<Attempt> inFlight) {
+        if (earlyCopy.isDone()) {
+            replica.readState(state -> createEarlyCopy(state, inFlight))
+                    .ifPresent(message -> earlyCopy = link.applyChange(message));
+        }
+    }
+
+    private Optional<RegistryChange> createEarlyCopy(CenterState state, Deque<Attempt> inFlight) {
+        Outbox outbox = state.getOutbox();
+        if (earlyCopySequence == outbox.getLastSequence() || !canSendBatch(state, inFlight)) {
+            return Optional.empty();
+        }
+        long batchSequence = outbox.listNextBatch(link.getRegion(), getSentSequence(inFlight))
+                .getLast()
+                .getSequence();
+        List<OutboxItem> items = outbox.listUrgentItems(link.getRegion(), Math.max(earlyCopySequence, batchSequence));
+        earlyCopySequence =
+                items.isEmpty() ? outbox.getLastSequence() : items.getLast().getSequence();
+        return items.isEmpty()
+                ? Optional.empty()
+                : Optional.of(state.getMessages()
+                        .createEarlyCopy(items, state.getCells().getFence(link.getRegion())));
     }
 
     /** Sends one batch, or up to a window of batches with enrollments, unless the region has too much to commit. */

@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.proto.OutboxItem;
@@ -11,6 +12,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,9 +63,27 @@ public final class Outbox {
 
     /** Returns the items of {@code region} that follow {@code afterSequence} and fit in one message. */
     public List<OutboxItem> listNextBatch(String region, long afterSequence) {
+        return collectBatch(getItems(region).tailMap(afterSequence, false).values());
+    }
+
+    /** Returns the exemptions and revocations of {@code region} that follow {@code afterSequence} and fit in one message. */
+    public List<OutboxItem> listUrgentItems(String region, long afterSequence) {
+        return collectBatch(
+                Iterables.filter(getItems(region).tailMap(afterSequence, false).values(), Outbox::isUrgent));
+    }
+
+    private static boolean isUrgent(OutboxItem item) {
+        RegistryChange change = item.getChange();
+        return !item.getRequestId().isEmpty()
+                && (change.hasRevokeTokens()
+                        || (change.hasAddRestriction()
+                                && change.getAddRestriction().getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION));
+    }
+
+    private static List<OutboxItem> collectBatch(Iterable<OutboxItem> items) {
         List<OutboxItem> batch = new ArrayList<>();
         int deviceCount = 0;
-        for (OutboxItem item : getItems(region).tailMap(afterSequence, false).values()) {
+        for (OutboxItem item : items) {
             deviceCount += Math.max(1, estimateDeviceCount(item));
             if (deviceCount > MAX_DEVICE_COUNT && !batch.isEmpty()) {
                 break;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Turns outbox items into messages for a cell, and the cell's transfer records into what the center's log keeps. */
 public final class RegistryMessages {
@@ -38,6 +39,39 @@ public final class RegistryMessages {
                         .setCenterSequence(items.getLast().getSequence())
                         .setBatch(RegistryBatch.newBuilder().addAllChanges(changes));
         return message.setFence(fence).build();
+    }
+
+    /**
+     * Builds a message that lets exemptions and revocations take effect ahead of the items before them. It names the devices
+     * that each exemption covers now, and no home, because the cell may not know yet who has left it. The items are still
+     * delivered in order, and only then confirmed.
+     *
+     * @param items of {@link Outbox#listUrgentItems}
+     */
+    public RegistryChange createEarlyCopy(List<OutboxItem> items, Fence fence) {
+        RegistryBatch.Builder batch = RegistryBatch.newBuilder();
+        for (OutboxItem item : items) {
+            RegistryChange.Builder change = createChange(item).toBuilder();
+            if (change.hasAddRestriction()) {
+                RoaringBitmap devices = Bitmaps.filterBitmap(
+                        coverage.findCoveredDevices(change.getAddRestriction().getRestrictionId()),
+                        index -> directory.getRegion(index).equals(item.getRegion()));
+                if (devices.isEmpty()) {
+                    continue;
+                }
+                change.getAddRestrictionBuilder()
+                        .clearHomeIds()
+                        .clearUnownedDeviceIds()
+                        .clearDeviceIds()
+                        .addAllDeviceIds(directory.listDeviceIds(devices));
+            }
+            batch.addChanges(change);
+        }
+        return RegistryChange.newBuilder()
+                .setCenterSequence(items.getLast().getSequence())
+                .setEarlyCopies(batch)
+                .setFence(fence)
+                .build();
     }
 
     /** Removes from {@code records} what the center knows, so that they fit in one log entry. */

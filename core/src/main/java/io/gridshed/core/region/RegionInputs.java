@@ -178,6 +178,14 @@ public final class RegionInputs {
                             part.getChangeCase());
                     checkRegistryChange(part);
                 });
+            case EARLY_COPIES ->
+                change.getEarlyCopies().getChangesList().forEach(copy -> {
+                    checkArgument(
+                            copy.hasAddRestriction() || copy.hasRevokeTokens(),
+                            "change=%s cannot be applied early",
+                            copy.getChangeCase());
+                    checkRegistryChange(copy);
+                });
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD,

@@ -74,7 +74,9 @@ final class RegistryChangeApplier {
                     Rejection.REJECTION_NO_EPOCH, "cell_id=" + data.header.getCellId() + " has no epoch");
         }
         ControlResult result = applyNewChange(change);
-        if (result.getRejection() == Rejection.REJECTION_NONE && !change.hasAdoptionPart()) {
+        if (result.getRejection() == Rejection.REJECTION_NONE
+                && !change.hasAdoptionPart()
+                && !change.hasEarlyCopies()) {
             data.header = data.header.toBuilder()
                     .setLastCenterSequence(change.getCenterSequence())
                     .build();
@@ -127,6 +129,10 @@ final class RegistryChangeApplier {
                         data.findOwnedDevices(change.getNarrowRestriction().getDeviceIdsList(), _ -> {}));
             case REVOKE_TOKENS ->
                 data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
+            case EARLY_COPIES ->
+                change.getEarlyCopies().getChangesList().stream()
+                        .filter(copy -> copy.getCenterSequence() > data.header.getLastCenterSequence())
+                        .forEach(this::applyNewChange);
             case BATCH, CHANGE_NOT_SET ->
                 throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
         }

@@ -214,7 +214,7 @@ final class CenterFixture {
         return getCell(region).getRegistry().findDeviceIndex(deviceId);
     }
 
-    private ControlResult sendChange(String region, RegistryChange change) {
+    ControlResult sendChange(String region, RegistryChange change) {
         return applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setRegistryChange(change));
     }
 

@@ -1,6 +1,5 @@
 package io.gridshed.core.center;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CellIdentity;
@@ -13,19 +12,18 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CenterRegistryTest {
     private final CenterFixture center = new CenterFixture();
@@ -53,27 +51,27 @@ class CenterRegistryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A region gets an exemption only after every batch of an earlier import of other devices",
-            withExceptions = AssertionError.class)
-    void deliversAnExemptionBeforeTheRestOfAnUnrelatedImport() {
-        center.importDevices("north", "", "medical");
+    void appliesAnEarlyCopyOfAnExemptionToExactlyTheDevicesThatItCovers() {
+        center.importDevices("north", "h1", "medical", "leaver");
         center.deliverAllItems();
-        for (String prefix : List.of("a", "b", "c")) {
-            center.importDevices(
-                    "north",
-                    "",
-                    IntStream.range(0, 8000).mapToObj(number -> prefix + number).toArray(String[]::new));
-        }
-        center.submitRequest(OperatorRequest.newBuilder()
+        center.importDevices("north", "h2", "leaver");
+        center.importDevices("north", "h1", "newcomer");
+        Decision decision = center.submitRequest(OperatorRequest.newBuilder()
                 .setAddRestriction(
-                        Restriction.newBuilder().setRestrictionId("exemption").addDeviceIds("medical")));
+                        Restriction.newBuilder().setRestrictionId("exemption").addHomeIds("h1")));
+        RegistryChange copy = center.state
+                .getMessages()
+                .createEarlyCopy(
+                        center.state.getOutbox().listUrgentItems("north", 0),
+                        center.state.getCells().getFence("north"));
 
-        while (!center.isExempt("north", "medical")) {
-            checkState(center.deliverNextItem("north"), "The outbox of region=north has no exemption");
-        }
+        center.sendChange("north", copy);
 
-        assertThat(center.getCell("north").getRegistry().getDeviceCount()).isLessThan(24_000);
+        assertThat(center.isExempt("north", "medical")).isTrue();
+        assertThat(center.getProgress(decision).pendingRegions()).containsExactly("north");
+        center.deliverAllItems();
+        assertThat(center.isExempt("north", "newcomer")).isTrue();
+        assertThat(center.isExempt("north", "leaver")).isFalse();
     }
 
     @Test

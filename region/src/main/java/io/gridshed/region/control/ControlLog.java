@@ -151,6 +151,10 @@ public final class ControlLog implements ControlPlane {
 
     /** Commits a registry change, and completes when it is in effect. A repeated change waits as the first one does. */
     public CompletableFuture<ControlResult> applyRegistryChange(RegistryChange change) {
+        if (change.hasEarlyCopies()) {
+            // It acknowledges nothing, and no change waits for it.
+            return appendEntry(entry -> entry.setRegistryChange(change));
+        }
         CompletableFuture<ControlResult> commit = sequenceGate.appendInOrder(change);
         List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
         if (changes.stream().noneMatch(part -> part.hasAddRestriction() || part.hasReleaseDevices())) {
