@@ -19,5 +19,4 @@ devices, since widening those to a home is not the safe direction.
 - It sent every file with `home_id` to the import of medical lists, which a dispatcher may not use, so a dispatcher could not exempt a device export.
   Such a file is an ordinary exemption again, now with its homes (`permitsADispatcherToExemptAFileOfDevicesAndHomes`).
 - It refused a `Customer` column as a near miss of `home_id`. Only names of a home or premise are refused now (`ignoresACustomerButNoPremiseInAFileOfDevices`).
-- It refused over 20,000 rows with distinct homes. The command now sends devices and homes as two requests if they exceed one
-  (`exemptsAFileWhoseDevicesAndHomesTogetherExceedOneRequest`). The pair is not atomic, and has two exemption identifiers.
+- It refused over 20,000 rows with distinct homes. Sending devices and homes as two requests could [half apply the file](bug-device-file-half-applied.md).

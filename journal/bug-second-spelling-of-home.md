@@ -27,7 +27,6 @@ memory for each identifier. A version that each batch must match makes two large
 **Cost.** An import keeps 8 bytes per new identifier until its end. It scans the directory again if the outbox shows a concurrent change,
 and a medical list with new rows always does.
 
-**Not covered.** Two spellings that are both enrolled stay importable. A spreadsheet that zeroes the digits after the 15th, without an
-exponent, yields an identifier that looks like any other.
+**Fixed later.** [Two spellings that are both enrolled](bug-exemption-misses-enrolled-spelling.md), and [zeros after the 15th digit](bug-identifier-cut-to-15-digits.md).
 
 **Tests.** `ProtectiveImportTest`: the four with `Spelling` or `Identifiers` in their names.

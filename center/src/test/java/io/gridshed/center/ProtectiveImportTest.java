@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.Exemption;
 import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.region.proto.LocalAction;
@@ -18,13 +20,14 @@ import io.gridshed.core.region.proto.Restriction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports of devices and medical lists that depend on the registry's state, and could drop a protection. */
 class ProtectiveImportTest {
@@ -104,10 +107,6 @@ class ProtectiveImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "An exemption of one of two enrolled spellings of a home is acknowledged, and does not cover the other",
-            withExceptions = AssertionError.class)
     void acknowledgesNoExemptionThatMissesASecondEnrolledSpelling() throws IOException {
         CenterServices delayedNode =
                 cluster.createDelayedNode(() -> importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,h284"));
@@ -229,5 +228,78 @@ class ProtectiveImportTest {
                     LocalAction.newBuilder().setNarrowRestrictionId(restriction.getRestrictionId()));
         }
         assertThat(cluster.north.isExempt("d1")).isFalse();
+    }
+
+    @Test
+    void exemptsEveryEnrolledSpellingOfAHomeAndStillEnrollsItsDevices() throws IOException {
+        services.exemptions().addExemption(createCaller(), createHomeExemption("h1"));
+        CenterServices delayedNode =
+                cluster.createDelayedNode(() -> importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,40012"));
+        importDevices(delayedNode, DEVICE_HEADER + "d3,south,thermostat,3,40012.0\nd4,north,thermostat,3,400120");
+
+        assertThat(services.exemptions()
+                        .addExemption(createCaller(), createHomeExemption("40012"))
+                        .effectiveRegions())
+                .containsExactly("north", "south");
+        importDevices(services, DEVICE_HEADER + "d5,north,thermostat,3,40012");
+
+        assertThat(cluster.south.isExempt("d3")).isTrue();
+        assertThat(cluster.north.isExempt("d4")).isFalse();
+        assertThat(cluster.north.isExempt("d5")).isTrue();
+    }
+
+    @Test
+    void refusesLongIdentifiersThatASpreadsheetHasCutTo15Digits() throws IOException {
+        importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,10443720004567891\n");
+
+        for (String rounded : List.of("10443720004567800", "10443720004567900")) {
+            assertThatThrownBy(() -> importExemptions(services, "home_id\nh1\n" + rounded))
+                    .hasMessageContaining("line 3: home_id='" + rounded + "' may be '10443720004567891'");
+            assertThatThrownBy(() -> importDevices(services, DEVICE_HEADER + "d3,north,thermostat,3," + rounded))
+                    .hasMessageContaining("15 digits");
+        }
+        String consecutiveHomes = "d3,north,thermostat,3,10443720004567900\nd4,north,thermostat,3,10443720004567901\n";
+        assertThat(importDevices(services, DEVICE_HEADER + consecutiveHomes).newCount())
+                .isEqualTo(2);
+        assertThat(importExemptions(services, "home_id\n10443720004567900\n10443720009999900\n")
+                        .newCount())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusesADeviceFileThatIsCutOffInItsLastRow() throws IOException {
+        String fullRows = IntStream.range(0, 20)
+                .mapToObj("n%d,north,thermostat,3,n%<d\n"::formatted)
+                .collect(Collectors.joining());
+
+        assertThatThrownBy(() -> importDevices(services, DEVICE_HEADER + "d1,north,thermostat,3"))
+                .hasMessageContaining("line 2: the file ends within this row");
+        assertThatThrownBy(() -> importDevices(services, DEVICE_HEADER + fullRows + "d2,north,thermostat,3"))
+                .hasMessageContaining("line 22: the file ends within this row");
+
+        for (String rows : List.of(
+                "d2,north,thermostat,3",
+                "d2,north,thermostat,4",
+                "d1,north,thermostat,3\r",
+                "d1,north,thermostat,4,",
+                fullRows + "d3,north,thermostat,3\n",
+                "d4,north,thermostat,3\n" + fullRows + "d5,north,thermostat,3")) {
+            assertThat(importDevices(services, DEVICE_HEADER + rows).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+        }
+    }
+
+    private static ExemptionRequest createHomeExemption(String homeId) {
+        return new ExemptionRequest(null, null, List.of(homeId), null, null, null);
+    }
+
+    @Test
+    void showsTheExemptionsOfADeviceThatNoRegionOwns() throws IOException {
+        importExemptions(services, MEDICAL_LIST);
+
+        services.devices().removeDevices(createCaller(), new DeviceListRequest(List.of("d1")));
+
+        assertThat(services.registry().getDevice("d1").live().exemptions())
+                .extracting(Exemption::reason)
+                .containsExactly("dialysis");
     }
 }

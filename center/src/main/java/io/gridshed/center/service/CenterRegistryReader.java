@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.SetMultimap;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -44,6 +45,11 @@ final class CenterRegistryReader implements RegistryReader {
     }
 
     @Override
+    public List<String> listRegions() {
+        return links.listLinks().stream().map(RegionLink::getRegion).toList();
+    }
+
+    @Override
     public DeviceDetails getDevice(String deviceId) {
         DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         int index = DeviceService.getDeviceIndex(directory, deviceId);
@@ -55,6 +61,16 @@ final class CenterRegistryReader implements RegistryReader {
         };
         String region = location.region();
         RegionDeviceStatus status = fetchStatus(deviceId, region);
+        if (status != null && !status.getIsOwned()) {
+            // A region drops a device's restrictions with its release. The center has them until the next adoption.
+            long nowMillis = replica.getEpochMillis();
+            List<Restriction> restrictions =
+                    replica.readState(state -> state.getRestrictions().listDeviceRestrictions(index, nowMillis));
+            status = status.toBuilder()
+                    .clearRestrictions()
+                    .addAllRestrictions(restrictions)
+                    .build();
+        }
         return RegionViews.describeDevice(
                 directory.getRecord(index),
                 region,

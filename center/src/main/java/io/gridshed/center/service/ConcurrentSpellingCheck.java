@@ -3,6 +3,7 @@ package io.gridshed.center.service;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.Spellings;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ final class ConcurrentSpellingCheck {
                 .distinct()
                 .toList();
         return ("The file is committed, but a concurrent request used another spelling: %s has the spellings %s."
-                        + " An exemption of one does not cover the other. Exempt every spelling, or enroll the devices"
+                        + " An earlier exemption of one does not cover the other. Exempt the enrolled one, or enroll the devices"
                         + " under the exempt one.")
                 .formatted(columnName, spellings);
     }

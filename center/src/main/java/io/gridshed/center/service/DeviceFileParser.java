@@ -13,6 +13,7 @@ import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.Spellings;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import java.io.IOException;
@@ -78,6 +79,8 @@ final class DeviceFileParser {
             String name = column.isPresent() ? readName(column) : enrolledName;
             if (!name.equals(enrolledName)) {
                 newNames.addId(name, reader.getLineNumber());
+            } else if (column.isPresent()) {
+                newNames.addUnchangedId(name);
             }
             return name;
         }
@@ -123,9 +126,13 @@ final class DeviceFileParser {
     /** Parses the reader's rows up to the first defect. */
     DeviceRows parseRows() throws IOException {
         try {
+            boolean isLastRowShort = false;
             while (reader.nextRow()) {
                 parseRow();
+                isLastRowShort = reader.lacksRequestedCell();
+                rows.shortRowCount += isLastRowShort ? 1 : 0;
             }
+            rows.endsWithinRow = isLastRowShort && reader.endsWithoutLineBreak();
         } catch (InvalidInputException e) {
             rows.defect = e;
         }
@@ -152,12 +159,19 @@ final class DeviceFileParser {
 
     private void parseEnrolledDevice(int index, String regionName) {
         rows.directoryIndexes.add(index);
+        rows.newDeviceIds.addUnchangedId(deviceId.getText());
         rows.directoryIndexLineNumbers.add(Math.toIntExact(reader.getLineNumber()));
         DeviceRecord enrolled = directory.getRecord(index);
         String currentRegion = directory.getFinalRegion(index);
         DeviceRecord device = parseAttributes(enrolled.toBuilder());
         if (!device.equals(enrolled) || currentRegion.isEmpty()) {
             checkRetainedLimits(enrolled, device);
+        }
+        if (reader.lacksRequestedCell()
+                && !device.getAllFields()
+                        .keySet()
+                        .containsAll(enrolled.getAllFields().keySet())) {
+            rows.clearingLineNumber = reader.getLineNumber();
         }
         if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
             rows.releasingRegions.add(directory.getRegion(index));
@@ -238,7 +252,7 @@ final class DeviceFileParser {
 
     static String readName(Column column) {
         String text = column.getOptionalText();
-        return checkIdentifier(column, SpellingCheck.isAscii(text) ? text : Checks.normalizeName(text));
+        return checkIdentifier(column, Spellings.isAscii(text) ? text : Checks.normalizeName(text));
     }
 
     static String checkIdentifier(Column column, String text) {

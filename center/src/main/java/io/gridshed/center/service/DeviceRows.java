@@ -44,6 +44,17 @@ final class DeviceRows {
 
     long lastLineNumber;
 
+    /** The rows that end before a column of the registry. */
+    int shortRowCount;
+
+    /** Whether the last row is short, and the file ends there without a line break. */
+    boolean endsWithinRow;
+
+    Change lastChange = Change.UNCHANGED;
+
+    /** The last short row that clears a value of an enrolled device, or 0. */
+    long clearingLineNumber;
+
     /** The defect of the row that follows these. */
     @Nullable
     InvalidInputException defect;
@@ -51,6 +62,7 @@ final class DeviceRows {
     void addRow(String region, DeviceRecord device, Change change) {
         RegionRows rows = rowsByRegion.computeIfAbsent(region, _ -> new RegionRows());
         rows.rowCount++;
+        lastChange = change;
         rowCountByChange[change.ordinal()]++;
         if (change != Change.UNCHANGED) {
             if (rows.changedRecords.isEmpty()

@@ -26,6 +26,9 @@ final class EligibilityColumns {
     private static final Pattern AMBIGUOUS_NAME =
             Pattern.compile("critical(?!peak|ity|firmware|software|update|temp)|^(is|has)?lse$");
 
+    /** A utility's own code for a kind of life-support equipment. No load-serving entity has such a name. */
+    private static final Pattern EQUIPMENT_CODE = Pattern.compile("(?i)[a-z]\\d?|\\d[a-z]?|ls\\d?");
+
     private static final Pattern PROTECTIVE_VALUE = Pattern.compile(
             FLAG_NAME.pattern()
                     + "|^(y|t|true|x|lse|essential)$|^yes|cpap|bipap|respirat|nebuli|concentrator|pump|monitor|wheelchair|hospital");
@@ -39,6 +42,7 @@ final class EligibilityColumns {
 
     private final List<Column> flags;
     private final List<Column> ambiguousFlags;
+    private final List<Column> codes;
     private final List<Column> groups;
     private final List<Column> statuses;
 
@@ -46,6 +50,7 @@ final class EligibilityColumns {
     EligibilityColumns(CsvReader reader) {
         flags = reader.findIgnoredColumns(FLAG_NAME.asPredicate());
         ambiguousFlags = reader.findIgnoredColumns(AMBIGUOUS_NAME.asPredicate());
+        codes = reader.findIgnoredColumns(name -> name.matches("(is|has)?lse"));
         groups = reader.findIgnoredColumns(name -> name.contains("priorityloadgroup"));
         statuses = reader.findIgnoredColumns(
                 STATUS_NAME.asPredicate().and(FLAG_NAME.asPredicate().negate()));
@@ -60,6 +65,13 @@ final class EligibilityColumns {
         for (Column flag : ambiguousFlags) {
             if (flag.getOptionalText().equals("1") || hasProtectiveValue(flag)) {
                 throw createFlagError(flag);
+            }
+        }
+        for (Column code : codes) {
+            String text = code.getOptionalText();
+            if (EQUIPMENT_CODE.matcher(text).matches()
+                    && !UNSET_FLAG.matcher(text).matches()) {
+                throw createFlagError(code);
             }
         }
         for (Column group : groups) {

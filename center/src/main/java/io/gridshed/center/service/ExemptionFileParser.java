@@ -78,6 +78,7 @@ final class ExemptionFileParser {
         return rows.stream()
                 .map(row -> createRow(
                         row,
+                        directory,
                         endsByText
                                 .computeIfAbsent(row.end(), _ -> parseEnd(row, format))
                                 .orElse(null)))
@@ -121,14 +122,14 @@ final class ExemptionFileParser {
         }
     }
 
-    private Row createRow(TextRow row, @Nullable Instant end) {
+    private Row createRow(TextRow row, DeviceDirectory directory, @Nullable Instant end) {
         try {
             return new Row(
                     row.lineNumber(),
                     new ExemptionRequest(
                             ExemptionKind.EXEMPTION,
                             row.deviceId().isEmpty() ? null : List.of(row.deviceId()),
-                            row.homeId().isEmpty() ? null : List.of(row.homeId()),
+                            row.homeId().isEmpty() ? null : directory.listHomeSpellings(List.of(row.homeId())),
                             Strings.emptyToNull(row.reason()),
                             end,
                             /* eventId= */ null));

@@ -7,9 +7,11 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.server.http.BodyBudget;
 import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.server.registry.RegionViews;
 import java.util.List;
@@ -22,7 +24,9 @@ public final class ExemptionService {
     private final CenterReplica replica;
     private final RequestRunner runner;
     private final RequestRunner optOutRunner;
-    private final ExemptionAdmission admission = new ExemptionAdmission(ConnectionBudget::readOpenFileLimit);
+    private final ExemptionAdmission admission = new ExemptionAdmission(
+            ConnectionBudget::readOpenFileLimit,
+            BodyBudget.computeBudgetBytes(Runtime.getRuntime().maxMemory()));
 
     public ExemptionService(CenterSettings settings, CenterReplica replica) {
         this.settings = settings;
@@ -35,10 +39,16 @@ public final class ExemptionService {
         // A restore forgets idempotency keys but raises the sequence, so a reused key names no earlier exemption.
         long sequence = replica.readState(state -> state.getOutbox().getLastSequence());
         Restriction restriction =
-                RegionViews.createRestriction(ClusterConfig.CENTER + " " + sequence, caller.requestId(), request);
+                RegionViews.createRestriction(ClusterConfig.CENTER + " " + sequence, caller.requestId(), request)
+                        .toBuilder()
+                        .clearHomeIds()
+                        .addAllHomeIds(
+                                replica.readState(CenterState::getDirectory).listHomeSpellings(request.homeIds()))
+                        .build();
         RequestRunner committer = request.kind() == ExemptionKind.OPT_OUT ? optOutRunner : runner;
         return admission.runRequest(
                 request.kind(),
+                request.estimateJsonBytes(),
                 settings.exemptionTimeout(),
                 deliveryTimeout -> runner.awaitDelivery(
                         committer.commitRequest(

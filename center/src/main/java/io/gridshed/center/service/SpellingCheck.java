@@ -1,10 +1,11 @@
 package io.gridshed.center.service;
 
-import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.Spellings;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
@@ -44,6 +45,13 @@ final class SpellingCheck {
 
     private final BitSet scientificIndexes = new BitSet();
     private final Map<Integer, OtherSpelling> otherSpellingByIndex = new TreeMap<>();
+    /** The long integers that end in zeros, with the known identifier that a spreadsheet would turn into each. */
+    private final Map<Integer, OtherSpelling> unroundedIdByIndex = new TreeMap<>();
+
+    private boolean hasRoundedInteger;
+    /** A spreadsheet rounds every long integer of a column, so one that is intact shows that it has rounded none. */
+    private boolean hasIntactInteger;
+
     private long heapBytes;
 
     private record OtherSpelling(String id, boolean isEnrolled, String source) {}
@@ -53,12 +61,27 @@ final class SpellingCheck {
         private final IdOccurrences ids = new IdOccurrences();
         private final LongArrayList foldedHashes = new LongArrayList();
         private final BitSet scientificPositions = new BitSet();
+        private boolean hasRoundedInteger;
+        private boolean hasIntactInteger;
+
+        /** Notes an identifier that the row's device already has, and that needs no comparison. */
+        void addUnchangedId(String id) {
+            hasIntactInteger = hasIntactInteger || (Spellings.isLongInteger(id) && !isRounded(id));
+        }
+
+        private static boolean isRounded(String longInteger) {
+            return CharMatcher.is('0').trimFrom(longInteger).length() <= Spellings.SPREADSHEET_DIGIT_COUNT;
+        }
 
         /** Ignores an empty identifier. */
         void addId(String id, long lineNumber) {
             if (!id.isEmpty()) {
                 if (Spellings.isInScientificNotation(id)) {
                     scientificPositions.set(ids.getCount());
+                }
+                if (Spellings.isLongInteger(id)) {
+                    hasRoundedInteger |= isRounded(id);
+                    hasIntactInteger |= !isRounded(id);
                 }
                 ids.addId(id, lineNumber);
                 foldedHashes.add(Spellings.computeFoldedHash(id));
@@ -99,6 +122,8 @@ final class SpellingCheck {
      */
     Optional<RowDefect> addIds(Batch batch, boolean isUnique, int maxIdCount) {
         IdOccurrences ids = batch.ids;
+        hasRoundedInteger |= batch.hasRoundedInteger;
+        hasIntactInteger |= batch.hasIntactInteger;
         for (int position = 0; position < ids.getCount(); position++) {
             int idCount = indexByFoldedHash.size();
             int earlierIndex = indexByFoldedHash.putIfAbsent(batch.foldedHashes.getLong(position), idCount);
@@ -156,11 +181,15 @@ final class SpellingCheck {
         return getPage(index).getLineNumber(index % PAGE_SIZE);
     }
 
-    /** Throws if the file has another spelling of an identifier of {@code restriction}. */
+    /** Throws if the file has another spelling of an identifier of {@code restriction}, which lacks that spelling. */
     void checkRestriction(Restriction restriction) {
-        for (String exemptId : getExemptIds.apply(restriction)) {
+        List<String> exemptIds = getExemptIds.apply(restriction);
+        for (String exemptId : exemptIds) {
+            compareRoundedForms(exemptId, /* isEnrolled= */ false, "an exemption");
             int index = findIndex(exemptId);
-            if (index != DeviceIdTable.NOT_FOUND && !getId(index).equals(exemptId)) {
+            if (index != DeviceIdTable.NOT_FOUND
+                    && !getId(index).equals(exemptId)
+                    && !exemptIds.contains(getId(index))) {
                 throw createError(index, exemptId, "an exemption");
             }
         }
@@ -201,7 +230,17 @@ final class SpellingCheck {
         return new ConcurrentSpellingCheck(columnName, getEnrolledId, getExemptIds, foldedHashes.toLongArray());
     }
 
+    private void compareRoundedForms(String knownId, boolean isEnrolled, String source) {
+        if (hasRoundedInteger && !hasIntactInteger && Spellings.isLongInteger(knownId) && !Batch.isRounded(knownId)) {
+            Spellings.listRoundedForms(knownId).stream()
+                    .map(this::findIndex)
+                    .filter(index -> index != DeviceIdTable.NOT_FOUND)
+                    .forEach(index -> unroundedIdByIndex.put(index, new OtherSpelling(knownId, isEnrolled, source)));
+        }
+    }
+
     private void compareId(String knownId, boolean isEnrolled, String source) {
+        compareRoundedForms(knownId, isEnrolled, source);
         int index = findIndex(knownId);
         if (index == DeviceIdTable.NOT_FOUND) {
             return;
@@ -218,6 +257,21 @@ final class SpellingCheck {
         otherSpellingByIndex.forEach((index, other) -> {
             if (!enrolledIndexes.get(index) && (other.isEnrolled() || !unenrolledIndexes.get(index))) {
                 throw createError(index, other.id(), other.source());
+            }
+        });
+        unroundedIdByIndex.forEach((index, other) -> {
+            if (!enrolledIndexes.get(index)) {
+                throw reader.createError(
+                        getLineNumber(index),
+                        ("%s='%s' may be '%s' of %s, cut to %d digits by a spreadsheet; export the column as text."
+                                        + " If it is right, add a row with a long %s that does not end in 0")
+                                .formatted(
+                                        columnName,
+                                        getId(index),
+                                        other.id(),
+                                        other.source(),
+                                        Spellings.SPREADSHEET_DIGIT_COUNT,
+                                        columnName));
             }
         });
         scientificIndexes.andNot(enrolledIndexes);
@@ -243,14 +297,5 @@ final class SpellingCheck {
                                 Spellings.escapeInvisible(getId(index)),
                                 Spellings.escapeInvisible(spelling),
                                 source));
-    }
-
-    /** ASCII text is in every Unicode normal form, and this test is several times faster than a normalizer. */
-    static boolean isAscii(String text) {
-        int bits = 0;
-        for (int index = 0; index < text.length(); index++) {
-            bits |= text.charAt(index);
-        }
-        return bits <= Ascii.MAX;
     }
 }

@@ -32,6 +32,7 @@ final class StagedImport implements Closeable {
     private static final int MAX_BATCH_DEVICE_COUNT = 8000;
 
     private static final long MAX_ROW_COUNT = 25_000_000;
+    private static final int MAX_TYPED_ROW_COUNT = 10;
 
     private final SeekableByteChannel file;
     private final long maxIdentifierBytes;
@@ -41,6 +42,7 @@ final class StagedImport implements Closeable {
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
     private final Set<String> releasingRegions = new TreeSet<>();
     private final RoaringBitmap knownDevices = new RoaringBitmap();
+    private long shortRowCount;
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
     private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
@@ -80,6 +82,7 @@ final class StagedImport implements Closeable {
                 throw rows.defect;
             }
             addRows(rows);
+            checkNotTruncated(reader, rows);
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -99,6 +102,23 @@ final class StagedImport implements Closeable {
             writeBatch(region);
         }
         file.position(0);
+    }
+
+    /**
+     * A file that is cut off in a row would drop that device's home and limits. Someone who types a file also leaves out the
+     * last cells and line break, so this refuses only a row that clears a value, or is the only short one among many.
+     */
+    private void checkNotTruncated(CsvReader reader, DeviceRows rows) {
+        shortRowCount += rows.shortRowCount;
+        if (rows.endsWithinRow
+                && (rows.clearingLineNumber == rows.lastLineNumber
+                        || (rows.lastChange != DeviceRows.Change.UNCHANGED
+                                && shortRowCount == 1
+                                && getRowCount() > MAX_TYPED_ROW_COUNT))) {
+            throw reader.createError(
+                    rows.lastLineNumber,
+                    "the file ends within this row, and may be truncated; if it is complete, end it with a line break");
+        }
     }
 
     Optional<Batch> readNextBatch() throws IOException {

@@ -92,6 +92,8 @@ class DeviceFileParserTest {
                 "Critical Load # Y # line 2: Critical Load='Y' would be dropped",
                 "LSE # Y # line 2: LSE='Y' would be dropped",
                 "LSE # Oxygen concentrator # line 2: LSE='Oxygen concentrator' would be dropped",
+                "LSE # A # line 2: LSE='A' would be dropped",
+                "LSE # L2 # line 2: LSE='L2' would be dropped",
                 "LSE Flag # A # line 2: LSE Flag='A' would be dropped",
                 "Critical # A # line 2: Critical='A' would be dropped",
                 "Critical Customer # Level 2 # line 2: Critical Customer='Level 2' would be dropped",
@@ -137,6 +139,10 @@ class DeviceFileParserTest {
     @ParameterizedTest
     @CsvSource({
         "LSE, Junction Valley Power",
+        "LSE, PE",
+        "LSE, N",
+        "LSE, 0",
+        "LSE, 14328",
         "Critical Firmware Update, 2026-05-01",
         "Critical Firmware Update, Y",
         "Critical Temp, 90",

@@ -12,7 +12,7 @@ class ExemptionAdmissionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(18);
 
     /** Of 10 connections, 1 per kind may wait, and 5 may have opt-outs. */
-    private final ExemptionAdmission admission = new ExemptionAdmission(() -> 40);
+    private final ExemptionAdmission admission = new ExemptionAdmission(() -> 40, 8 << 20);
 
     @Test
     void stopsWaitingForDeliveryAndThenShedsOptOuts() {
@@ -29,10 +29,25 @@ class ExemptionAdmissionTest {
         assertThat(getTimeoutBesideOptOuts(ExemptionKind.EXEMPTION, 5)).isEqualTo(TIMEOUT);
     }
 
+    @Test
+    void letsLargeRequestsWaitWithOnlyHalfOfTheBodyBudget() {
+        assertThat(getTimeoutBesideLargeOptOut(2 << 20)).isZero();
+        assertThat(getTimeoutBesideLargeOptOut(1 << 20)).isEqualTo(TIMEOUT);
+        assertThat(getTimeoutBesideLargeOptOut(100)).isEqualTo(TIMEOUT);
+    }
+
+    private Duration getTimeoutBesideLargeOptOut(int bodyBytes) {
+        return admission.runRequest(
+                ExemptionKind.OPT_OUT,
+                3 << 20,
+                TIMEOUT,
+                _ -> admission.runRequest(ExemptionKind.EXEMPTION, bodyBytes, TIMEOUT, timeout -> timeout));
+    }
+
     private Duration getTimeoutBesideOptOuts(ExemptionKind kind, int optOutCount) {
         return optOutCount == 0
-                ? admission.runRequest(kind, TIMEOUT, timeout -> timeout)
+                ? admission.runRequest(kind, 100, TIMEOUT, timeout -> timeout)
                 : admission.runRequest(
-                        ExemptionKind.OPT_OUT, TIMEOUT, _ -> getTimeoutBesideOptOuts(kind, optOutCount - 1));
+                        ExemptionKind.OPT_OUT, 100, TIMEOUT, _ -> getTimeoutBesideOptOuts(kind, optOutCount - 1));
     }
 }

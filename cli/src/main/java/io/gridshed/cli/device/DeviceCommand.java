@@ -1,13 +1,10 @@
 package io.gridshed.cli.device;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Ascii;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.ExemptionKind;
@@ -22,7 +19,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,50 +69,15 @@ public final class DeviceCommand {
             return homeIds == null && reason == null && until == null && selection.hasOnlyFile();
         }
 
-        /** Sends one request, or one for the devices and one for the homes if they exceed {@link Checks#MAX_ID_COUNT} together. */
         final OperationResponse sendRestriction(
                 OperatorClient client, String idempotencyKey, ExemptionKind kind, @Nullable String eventId)
                 throws IOException {
             List<String> deviceIds = new ArrayList<>();
             List<String> allHomeIds = new ArrayList<>(requireNonNullElse(homeIds, List.of()));
-            selection.addRestrictedIds(kind, deviceIds, allHomeIds, getErr());
+            selection.addRestrictedIds(client, kind, deviceIds, allHomeIds, getErr());
             Instant end = getTimes().parseTime("--until", until);
-            if (deviceIds.isEmpty()
-                    || allHomeIds.isEmpty()
-                    || deviceIds.size() + allHomeIds.size() <= Checks.MAX_ID_COUNT) {
-                return client.addExemption(
-                        idempotencyKey, new ExemptionRequest(kind, deviceIds, allHomeIds, reason, end, eventId));
-            }
-            var homeRequest = new ExemptionRequest(kind, null, allHomeIds, reason, end, eventId);
-            OperationResponse deviceResponse = client.addExemption(
-                    idempotencyKey, new ExemptionRequest(kind, deviceIds, null, reason, end, eventId));
-            if (deviceResponse.outcome() == Outcome.REFUSED || deviceResponse.outcome() == Outcome.UNKNOWN) {
-                return deviceResponse;
-            }
-            printPart("devices", deviceResponse);
-            OperationResponse homeResponse = client.addExemption(
-                    UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString(), homeRequest);
-            printPart("homes", homeResponse);
-            // A repetition of the whole command needs the key of the first request.
-            return homeResponse.outcome() == Outcome.ACKNOWLEDGED
-                    ? deviceResponse
-                    : new OperationResponse(
-                            homeResponse.outcome(),
-                            idempotencyKey,
-                            homeResponse.detail(),
-                            null,
-                            homeResponse.exemptionId(),
-                            homeResponse.effectiveRegions(),
-                            homeResponse.pendingRegions(),
-                            homeResponse.refusedRegions());
-        }
-
-        private void printPart(String partName, OperationResponse response) {
-            getErr().printf(
-                            "The %s are a separate request: outcome=%s exemption_id=%s%n",
-                            partName,
-                            Ascii.toLowerCase(response.outcome().name()),
-                            requireNonNullElse(response.exemptionId(), "none"));
+            return client.addExemption(
+                    idempotencyKey, new ExemptionRequest(kind, deviceIds, allHomeIds, reason, end, eventId));
         }
     }
 

@@ -4,6 +4,7 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.client.operator.ExemptionKind;
+import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -48,7 +49,8 @@ final class DeviceSelection {
     }
 
     /** Adds the named devices, and the devices and homes of the file, which it reads as a medical list. */
-    void addRestrictedIds(ExemptionKind kind, List<String> allDeviceIds, List<String> homeIds, PrintWriter err)
+    void addRestrictedIds(
+            OperatorClient client, ExemptionKind kind, List<String> allDeviceIds, List<String> homeIds, PrintWriter err)
             throws IOException {
         allDeviceIds.addAll(deviceIds);
         if (file == null) {
@@ -59,10 +61,12 @@ final class DeviceSelection {
             if (kind == ExemptionKind.EXEMPTION) {
                 ExemptionColumns.checkPremiseColumn(reader);
             }
+            var accounts = new AccountColumnCheck(reader, columns);
             Set<String> fileDeviceIds = new LinkedHashSet<>();
             Set<String> fileHomeIds = new LinkedHashSet<>();
             while (reader.nextRow()) {
                 columns.checkRow(reader);
+                accounts.addRow();
                 if (!columns.deviceId().isEmpty()) {
                     fileDeviceIds.add(columns.deviceId().getText());
                 }
@@ -76,6 +80,9 @@ final class DeviceSelection {
             }
             Checks.checkInput(
                     fileDeviceIds.size() + fileHomeIds.size() > 0, file + ": no home or device follows the header");
+            if (kind == ExemptionKind.EXEMPTION) {
+                accounts.checkValues(client);
+            }
             if (columns.reason().isPresent() || columns.until().isPresent()) {
                 err.println(file + ": the reasons and ends of the rows are ignored; --reason and --until apply to all");
             }

@@ -183,6 +183,25 @@ class HomesEndToEndTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, Account", "2, Customer No", "3, Site ID"})
+    void refusesAFileOfDevicesWhoseHomesAreUnderAnotherName(int number, String column) throws IOException {
+        enrollDevices("acct%d,north,thermostat,3,007%<d".formatted(number));
+
+        assertRefused(
+                "device exempt --device-file",
+                "device_id,%s\nacct%d,7%<d\n".formatted(column, number),
+                "line 2: " + column + "='7" + number + "' is the home of device_id='acct" + number + "'");
+    }
+
+    @Test
+    void filtersDevicesByARegionInAnyLetterCaseAndRefusesAnUnknownOne() {
+        assertThat(cluster.runCli("device export --region North").out()).contains("patient-1");
+        assertThat(cluster.runCli("device export --region nort").err()).contains("region='nort' is not one of");
+        assertThat(cluster.runCli("device export --site north --region south").err())
+                .contains("is not one of [north]");
+    }
+
     @Test
     void ignoresACustomerButNoPremiseInAFileOfDevices() throws IOException {
         enrollDevices("c1,north,thermostat,3,h61");
@@ -193,7 +212,7 @@ class HomesEndToEndTest {
     }
 
     @Test
-    void exemptsAFileWhoseDevicesAndHomesTogetherExceedOneRequest() throws IOException {
+    void exemptsAllOrNothingOfAFileWithOver40000DevicesAndHomes() throws IOException {
         List<Integer> numbers =
                 IntStream.rangeClosed(0, Checks.MAX_ID_COUNT / 2).boxed().toList();
         String rows = numbers.stream()
@@ -205,13 +224,18 @@ class HomesEndToEndTest {
                     "device import", writeFile(DEVICE_HEADER + rows + "sibling,north,battery,5,bulk-home-0"));
             Path file = writeFile(DEVICE_HEADER + rows);
 
+            Path invalidFile = writeFile(DEVICE_HEADER + rows + "sibling,north,battery,5,unknown-home\n");
+            assertThat(largeCluster
+                            .runCli("device exempt --device-file", invalidFile)
+                            .out())
+                    .contains("refused");
             largeCluster.runForJson("device exempt --idempotency-key bulk --device-file", file);
             largeCluster.runForJson("device exempt --idempotency-key bulk --device-file", file);
 
             assertThat(largeCluster
                             .runForJson("device show --site north bulk-0")
                             .at("/live/exemptions"))
-                    .hasSize(2);
+                    .hasSize(1);
             assertThat(largeCluster
                             .runForJson("device show --site north sibling")
                             .at("/live/exemptions"))

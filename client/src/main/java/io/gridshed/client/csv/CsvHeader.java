@@ -81,6 +81,23 @@ record CsvHeader(
                 && (hasLabel(requiredColumns) || !hasIdentifier(cells, requiredColumns));
     }
 
+    /** Returns the index of a cell that has the name of the only required column, and is in another column, or -1. */
+    int findMisplacedName(List<String> cells, List<String> requiredColumns) {
+        return requiredColumns.size() != 1
+                ? -1
+                : IntStream.range(0, cells.size())
+                        .filter(index -> isRequiredName(cells.get(index), requiredColumns)
+                                && !isRequiredName(columnNames.get(index), requiredColumns))
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    static boolean hasIdentifierAt(List<String> cells, int index) {
+        return index >= 0
+                && index < cells.size()
+                && IDENTIFIER.matcher(cells.get(index)).matches();
+    }
+
     String describeAmbiguity() {
         return "the row is another header than that on line %d; remove the title or this column name, or split the file"
                 .formatted(lineNumber);

@@ -69,13 +69,16 @@ public final class CsvReader implements Closeable {
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
     private final Set<String> requestedKeys = new HashSet<>();
-    private final Reader lines;
+    private final LastCharacterReader lines;
     private final long precedingLineCount;
 
     /** By column, the decimal mark of the earlier rows, or 0 if they had none. */
     private final char[] decimalMarks;
 
     private long lineNumber;
+
+    /** The column in which the previous row had the name of the only required column, or -1. */
+    private int requiredNameIndex = -1;
 
     private CsvReader(
             Reader lines,
@@ -85,14 +88,14 @@ public final class CsvReader implements Closeable {
             long precedingLineCount,
             char[] decimalMarks)
             throws IOException {
-        this.lines = lines;
+        this.lines = new LastCharacterReader(lines);
         this.sourceName = sourceName;
         this.header = header;
         this.requiredColumns = requiredColumns;
         this.precedingLineCount = precedingLineCount;
         this.decimalMarks = decimalMarks;
         lineNumber = precedingLineCount;
-        parser = createParser(lines, header.separator());
+        parser = createParser(this.lines, header.separator());
     }
 
     /** The header and the rows must agree on quotes, so both are read by this parser. */
@@ -176,9 +179,15 @@ public final class CsvReader implements Closeable {
 
     /** Advances to the next row that has a value, and returns false at the end of the file. */
     public boolean nextRow() throws IOException {
+        long previousLineNumber = lineNumber;
         try {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 if (readCells() && !isRepeatedHeader()) {
+                    // A header such as "Home ID,ICD-10" passes for data until an identifier follows under its name.
+                    if (CsvHeader.hasIdentifierAt(cells, requiredNameIndex)) {
+                        throw createError(previousLineNumber, header.describeAmbiguity());
+                    }
+                    requiredNameIndex = header.findMisplacedName(cells, requiredColumns);
                     if (header.isPossibleHeader(cells, requiredColumns)) {
                         throw createError(header.describeAmbiguity());
                     }
@@ -189,6 +198,18 @@ public final class CsvReader implements Closeable {
         } catch (JsonProcessingException e) {
             throw createError("malformed CSV in or after this row: " + e.getOriginalMessage());
         }
+    }
+
+    /** Returns whether the current row ends before a column for which {@link #getColumn} was called. */
+    public boolean lacksRequestedCell() {
+        List<String> keys = header.columnKeys();
+        return cells.size() < keys.size()
+                && keys.subList(cells.size(), keys.size()).stream().anyMatch(requestedKeys::contains);
+    }
+
+    /** Call it after {@link #nextRow} has returned false. */
+    public boolean endsWithoutLineBreak() {
+        return lines.hasUnterminatedLine();
     }
 
     /** Returns the number of columns in the header, those without a name included. */
@@ -278,6 +299,15 @@ public final class CsvReader implements Closeable {
             this.index = index;
         }
 
+        public String getName() {
+            return name;
+        }
+
+        /** Returns the trimmed value, in which invalid UTF-8 is replaced, for a column that need not be readable. */
+        public String getRawText() {
+            return index >= 0 && index < cells.size() ? cells.get(index) : "";
+        }
+
         /** Returns whether the header has this column. */
         public boolean isPresent() {
             return index >= 0;
@@ -289,7 +319,7 @@ public final class CsvReader implements Closeable {
 
         /** Returns the trimmed value, or the empty string. Removes the apostrophe that {@link CsvWriter} adds. */
         public String getOptionalText() {
-            String text = index >= 0 && index < cells.size() ? cells.get(index) : "";
+            String text = getRawText();
             if (text.indexOf('\uFFFD') >= 0) {
                 throw CsvReader.this.createError(name + " is not valid UTF-8; save the file as CSV in UTF-8");
             }

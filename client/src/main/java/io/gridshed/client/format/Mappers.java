@@ -38,6 +38,7 @@ public final class Mappers {
      * in a script would select the field's default.
      */
     public static final ObjectMapper REQUEST_JSON = configureMapper(JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
             .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(true)
                     .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)));
 

@@ -10,7 +10,8 @@ public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Co
 
     private static final String PREMISE_SYNONYMS =
             "^(home|house(hold)?|premises?|service(point|location))(id|no|number|code)?$";
-    private static final String HOME_SYNONYMS = PREMISE_SYNONYMS + "|^(site|account|customer)(id|no|number|code)?$";
+    private static final String ACCOUNT_SYNONYMS = "^(site|account|customer)(id|no|number|code)?$";
+    private static final String HOME_SYNONYMS = PREMISE_SYNONYMS + "|" + ACCOUNT_SYNONYMS;
     private static final List<String> REASON_NAMES =
             List.of("reason", "condition", "equipment", "medical_condition", "medical_equipment");
     private static final List<String> END_NAMES = List.of(
@@ -40,9 +41,14 @@ public record ExemptionColumns(Column deviceId, Column homeId, Column reason, Co
         reader.checkNoNearMiss("home_id", HOME_SYNONYMS);
     }
 
-    /** Like {@link #checkHomeColumn} for a list of devices, in which a site, account or customer is only a description. */
+    /** Like {@link #checkHomeColumn} for a list of devices, in which a site, account or customer may be only a description. */
     public static void checkPremiseColumn(CsvReader reader) {
         reader.checkNoNearMiss("home_id", PREMISE_SYNONYMS);
+    }
+
+    /** Returns the columns of sites, accounts and customers in a file without {@code home_id}. Only their values show if they are homes. */
+    public List<Column> findAccountColumns(CsvReader reader) {
+        return homeId.isPresent() ? List.of() : reader.findIgnoredColumns(key -> key.matches(ACCOUNT_SYNONYMS));
     }
 
     /** Throws if the current row names neither a home nor a device. */

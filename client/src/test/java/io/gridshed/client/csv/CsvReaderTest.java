@@ -113,6 +113,7 @@ class CsvReaderTest {
             strings = {
                 "Home ID,Verified by\nelm,Home ID\noak,Phone\n",
                 "Sorted by,Home ID\nHome ID,Phone1\nH-0,555\n",
+                "Sorted by,Home ID\nHome ID,ICD-10\nH-0,J96\n",
                 "Sorted by,Home ID\nHome ID;Reason\nH-0;oxygen\n",
                 "Sorted by:,Home ID\nHome ID,ICD10\nH-0,J96\n"
             })

@@ -1,7 +1,10 @@
 package io.gridshed.client.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonMappingException;
+import io.gridshed.client.format.Mappers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,5 +20,12 @@ class ChecksTest {
         assertThat(request.homeIds()).containsExactly(COMPOSED_NAME);
         assertThat(request.deviceIds()).containsExactly(DECOMPOSED_NAME);
         assertThat(Scope.ofFeeder(DECOMPOSED_NAME).feeders()).containsExactly(COMPOSED_NAME);
+    }
+
+    @Test
+    void refusesANumberForANamedValue() {
+        assertThatThrownBy(() -> Mappers.REQUEST_JSON.readValue(
+                        "{\"kind\": 1, \"device_ids\": [\"d1\"]}", ExemptionRequest.class))
+                .isInstanceOf(JsonMappingException.class);
     }
 }

@@ -97,6 +97,11 @@ public final class DeviceDirectory {
         return table.findHomeDevices(homeIds);
     }
 
+    /** Returns {@code homeIds}, followed by their other enrolled spellings. Call it without the state's lock. */
+    public List<String> listHomeSpellings(List<String> homeIds) {
+        return table.listHomeSpellings(homeIds);
+    }
+
     /** Returns the indexes of those of {@code deviceIds} that are in the directory. */
     public RoaringBitmap findDevices(Collection<String> deviceIds) {
         return RoaringBitmap.bitmapOf(deviceIds.stream()

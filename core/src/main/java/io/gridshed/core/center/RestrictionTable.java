@@ -66,6 +66,16 @@ public final class RestrictionTable {
         return findRegions(coverage.findCoveredDevices(restrictionId));
     }
 
+    /** Returns the restrictions that cover the device at {@code index} and have not ended, without their lists. */
+    public List<Restriction> listDeviceRestrictions(int index, long nowMillis) {
+        return coverage.findRestrictionIds(RoaringBitmap.bitmapOf(index)).values().stream()
+                .map(id -> findRestriction(id).orElseThrow().getRestriction())
+                .filter(restriction -> restriction.getEndMillis() == 0 || nowMillis < restriction.getEndMillis())
+                .map(restriction ->
+                        restriction.toBuilder().clearDeviceIds().clearHomeIds().build())
+                .toList();
+    }
+
     Decision addRestriction(String requestId, RestrictionRecord.Builder record) {
         Restriction restriction = record.getRestriction();
         Optional<Decision> refusal = checkRestriction(restriction, record.getCreatedMillis());

@@ -50,6 +50,7 @@ public final class DeviceTable {
     private final Map<DeviceField, LabelIndex> labelIndexes =
             new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
     private final HomeIndex homeIndex = new HomeIndex();
+    private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final CurtailedRecords curtailedRecords = new CurtailedRecords();
     private volatile int publishedCount;
 
@@ -143,6 +144,18 @@ public final class DeviceTable {
     /** Returns the devices of {@code homeIds}, owned or not. */
     public RoaringBitmap findHomeDevices(Iterable<String> homeIds) {
         return homeIndex.findDevices(findNameValues(DeviceField.HOME, homeIds));
+    }
+
+    /** Returns {@code names}, followed by their other spellings that are the home of an owned device. Not for the apply thread. */
+    public List<String> listHomeSpellings(List<String> names) {
+        return Stream.concat(
+                        names.stream(),
+                        names.stream()
+                                .flatMap(name -> homeSpellings.findOtherSpellings(name).stream())
+                                .filter(other -> !findDevicesByName(DeviceField.HOME, List.of(other))
+                                        .isEmpty()))
+                .distinct()
+                .toList();
     }
 
     /** Scans the published devices. */

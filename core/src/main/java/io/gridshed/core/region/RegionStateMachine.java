@@ -359,6 +359,11 @@ public final class RegionStateMachine implements RegionState {
         return data.restrictions.getRestrictions().stream().map(ActiveRestriction::restriction);
     }
 
+    /** Returns {@code homeIds}, followed by their other spellings that an owned device has. */
+    public List<String> listHomeSpellings(List<String> homeIds) {
+        return data.devices.listHomeSpellings(homeIds);
+    }
+
     /** Returns a new bitmap of the owned devices of these homes. */
     public RoaringBitmap findHomeDevices(List<String> homeIds) {
         return data.devices.findDevicesByName(DeviceField.HOME, homeIds);

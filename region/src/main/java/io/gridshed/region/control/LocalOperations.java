@@ -21,6 +21,7 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.Spellings;
 import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -103,11 +104,17 @@ public final class LocalOperations {
         Restriction.Builder restriction = RegionViews.createRestriction(
                 region + " " + state.getHeader().getCellId(), action.getRequestId(), request)
                 .toBuilder();
-        state.findAuditRecord(action.getRequestId())
+        Optional<Restriction> first = state.findAuditRecord(action.getRequestId())
                 .map(LocalAuditRecord::getAction)
                 .filter(LocalAction::hasAddRestriction)
-                .ifPresent(first ->
-                        restriction.setRestrictionId(first.getAddRestriction().getRestrictionId()));
+                .map(LocalAction::getAddRestriction);
+        first.map(Restriction::getRestrictionId).ifPresent(restriction::setRestrictionId);
+        // A replay must equal the first attempt, although other spellings may have been enrolled or removed since.
+        restriction
+                .clearHomeIds()
+                .addAllHomeIds(first.<List<String>>map(Restriction::getHomeIdsList)
+                        .filter(homeIds -> Spellings.addsOnlySpellings(homeIds, request.homeIds()))
+                        .orElseGet(() -> state.listHomeSpellings(request.homeIds())));
         commitChange(action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
         return createResponse(action, null, null, restriction.getRestrictionId());
     }

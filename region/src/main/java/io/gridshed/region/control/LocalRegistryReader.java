@@ -40,6 +40,11 @@ final class LocalRegistryReader implements RegistryReader {
     }
 
     @Override
+    public List<String> listRegions() {
+        return List.of(region);
+    }
+
+    @Override
     public DeviceDetails getDevice(String deviceId) {
         control.startReadBarrier().join();
         return RegionViews.describeDevice(

@@ -50,6 +50,39 @@ class LocalExemptionKeyTest {
     }
 
     @Test
+    void exemptsEverySpellingOfAHomeAndReplaysItAfterAnotherIsEnrolled() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        enrollInHome(control, 3, "H0");
+
+        String exemptionId = exemptHome(control, "h0");
+        enrollInHome(control, 4, "H-0");
+
+        assertThat(control.getState().getExemptDevices()).containsExactly(0, 2);
+        assertThat(exemptHome(control, "h0")).isEqualTo(exemptionId);
+        assertThatThrownBy(() -> exemptHome(control, "h1")).hasMessageContaining("different request");
+    }
+
+    private static void enrollInHome(ControlLog control, int centerSequence, String homeId) {
+        RegistryChange.Builder change = createEnrollment(centerSequence, 1).toBuilder();
+        change.getEnrollDevicesBuilder()
+                .getDevicesBuilder(0)
+                .setDeviceId("of-" + homeId)
+                .setHomeId(homeId);
+        control.applyRegistryChange(change.build()).join();
+    }
+
+    private String exemptHome(ControlLog control, String homeId) {
+        var request = new ExemptionRequest(null, null, List.of(homeId), null, null, null);
+        return runOperation(
+                        control,
+                        operations ->
+                                operations.addExemption(LocalAction.newBuilder().setRequestId("key"), request))
+                .exemptionId();
+    }
+
+    @Test
     void takesNoExemptionOrCancelBetweenARestoreAndItsRebuild() {
         clock.applySamples(List.of(), 0);
         clock.applySamples(List.of(), 0);

@@ -17,8 +17,8 @@ import java.util.concurrent.Semaphore;
  * Bounds the bytes of the request bodies that a node holds in memory. Each permission has its own budget, so that no
  * role can use up that of another's changes. Small bodies are bounded by the number of connections, and never wait.
  */
-final class BodyBudget {
-    static final int MAX_FREE_BYTES = 32 << 10;
+public final class BodyBudget {
+    public static final int MAX_FREE_BYTES = 32 << 10;
 
     /** A body takes several times its size while it is parsed and committed, and six permissions have bodies. */
     private static final int HEAP_DIVISOR = 64;
@@ -36,8 +36,13 @@ final class BodyBudget {
     private final Duration queueTimeout;
 
     BodyBudget(long heapBytes, Duration queueTimeout) {
-        budgetBytes = Ints.saturatedCast(Math.max(heapBytes / HEAP_DIVISOR, 2 * Route.MAX_JSON_BODY_BYTES));
+        budgetBytes = computeBudgetBytes(heapBytes);
         this.queueTimeout = queueTimeout;
+    }
+
+    /** Returns the budget of each permission. Half of it holds the largest body. */
+    public static int computeBudgetBytes(long heapBytes) {
+        return Ints.saturatedCast(Math.max(heapBytes / HEAP_DIVISOR, 2 * Route.MAX_JSON_BODY_BYTES));
     }
 
     /**

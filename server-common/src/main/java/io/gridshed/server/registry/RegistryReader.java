@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** One site's devices and exemptions. Every method observes all acknowledged changes, and may block. */
 public interface RegistryReader {
+    /** Returns the regions whose devices the site has. */
+    List<String> listRegions();
+
     /** Throws a problem with status 404 if the site does not know the device. */
     DeviceDetails getDevice(String deviceId);
 

@@ -1,9 +1,11 @@
 package io.gridshed.server.registry;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
@@ -105,7 +107,7 @@ public final class RegistryRoutes {
     }
 
     private Stream<EnrolledDevice> streamDevices(Request request, int startIndex) {
-        Predicate<String> isInRegion = createFilter(request, "region");
+        Predicate<String> isInRegion = createRegionFilter(request);
         Predicate<String> isInSubstation = createFilter(request, "substation");
         Predicate<String> isOnFeeder = createFilter(request, "feeder");
         SearchText search = SearchText.fromRequest(request);
@@ -116,6 +118,20 @@ public final class RegistryRoutes {
                         && isOnFeeder.test(device.record().getFeeder())
                         && search.matchesAny(Stream.of(
                                 device.record().getDeviceId(), device.record().getHomeId())));
+    }
+
+    /** An unknown region would otherwise yield an empty export that looks complete. */
+    private Predicate<String> createRegionFilter(Request request) {
+        List<String> regions = request.getQueryParameters("region").stream()
+                .map(Ascii::toLowerCase)
+                .toList();
+        for (String region : regions) {
+            Checks.checkInput(
+                    registry.listRegions().contains(region),
+                    "region='%s' is not one of %s"
+                            .formatted(InvalidInputException.truncateValue(region), registry.listRegions()));
+        }
+        return region -> regions.isEmpty() || regions.contains(region);
     }
 
     private static Predicate<String> createFilter(Request request, String parameter) {

@@ -1,0 +1,46 @@
+package io.gridshed.core.device;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the identifiers of a table that are {@link Spellings} of one another. It is no part of the replicated state: each
+ * lookup first indexes the identifiers that were added since the last one, in up to 22 bytes each. Thread-safe.
+ */
+final class SpellingIndex {
+    private final DeviceIdTable ids;
+
+    /** The head of a linked list of the identifiers with this hash. A link is an index plus 1, and 0 ends the list. */
+    private final Int2IntOpenHashMap firstLinkByHash = new Int2IntOpenHashMap();
+
+    private final Int2IntOpenHashMap nextLinkByLink = new Int2IntOpenHashMap();
+    private int indexedCount;
+
+    SpellingIndex(DeviceIdTable ids) {
+        this.ids = ids;
+    }
+
+    /** Returns the table's spellings of {@code id} other than itself. */
+    synchronized List<String> findOtherSpellings(String id) {
+        int idCount = ids.getCount();
+        firstLinkByHash.ensureCapacity(idCount);
+        for (; indexedCount < idCount; indexedCount++) {
+            int link = indexedCount + 1;
+            int nextLink =
+                    firstLinkByHash.put(Long.hashCode(Spellings.computeFoldedHash(ids.getId(indexedCount))), link);
+            if (nextLink != 0) {
+                nextLinkByLink.put(link, nextLink);
+            }
+        }
+        long foldedHash = Spellings.computeFoldedHash(id);
+        List<String> spellings = new ArrayList<>();
+        for (int link = firstLinkByHash.get(Long.hashCode(foldedHash)); link != 0; link = nextLinkByLink.get(link)) {
+            String other = ids.getId(link - 1);
+            if (!other.equals(id) && Spellings.computeFoldedHash(other) == foldedHash) {
+                spellings.add(other);
+            }
+        }
+        return spellings;
+    }
+}
