@@ -8,4 +8,5 @@
 
 **Cost.** One field in the answer and in the share.
 
-**Tests.** `CenterEventsTest.takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong`, `EventViewsTest` and the simulation.
+**Tests.** `CenterEventsTest.takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong` and `EventViewsTest`. With the fix reverted, the simulation did not fail in 300 seeds:
+a center node checks its clock against the regions, so the bug needs a node that has reached none of them.
