@@ -8,5 +8,5 @@
 
 **Cost.** One field in the answer and in the share.
 
-**Tests.** `CenterEventsTest.takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong` and `EventViewsTest`. With the fix reverted, the simulation did not fail in 300 seeds:
+**Tests.** `CenterEventsTest.takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong` and `EventViewsTest`. With the fix reverted, the simulation did not fail in the 290 seeds that we ran:
 a center node checks its clock against the regions, so the bug needs a node that has reached none of them.

@@ -71,6 +71,13 @@ public final class CenterReplica {
         return timeSource.getEpochMillis();
     }
 
+    /** Returns a time that has passed, even if this node's clock is ahead and no region can tell it so. */
+    public long getEarliestEpochMillis() {
+        return timeSource.isUnchecked()
+                ? readState(state -> state.limitToCheckedTime(getEpochMillis()))
+                : getEpochMillis();
+    }
+
     /** Reads this node's state, which may be out of date. {@code reader} runs under a lock and must not block. */
     public <T> T readState(Function<CenterState, T> reader) {
         return stateMachine.readState(reader);
@@ -123,6 +130,7 @@ public final class CenterReplica {
 
     public CompletableFuture<AppliedEntry> appendEntryAsync(CenterEntry.Builder content) {
         return log.appendEntry(content.setFormatVersion(CenterState.FORMAT.currentVersion())
+                .setIsTimeUnchecked(timeSource.isUnchecked())
                 .setTimeMillis(getEpochMillis())
                 .addAllRegions(regions)
                 .build()

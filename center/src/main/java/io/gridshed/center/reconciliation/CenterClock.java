@@ -42,6 +42,14 @@ public record CenterClock(TimeSource host, Supplier<List<RegionLink.Contact>> co
         return host.getMonotonicNanos();
     }
 
+    /** Turns true a minute before the check ends, so that false also holds for a time that is read just afterwards. */
+    @Override
+    public boolean isUnchecked() {
+        List<RegionLink.Contact> contacts = contactSource.get();
+        long maxAgeNanos = MAX_CONTACT_AGE_NANOS - Duration.ofMinutes(1).toNanos();
+        return contacts.stream().noneMatch(contact -> host.getMonotonicNanos() - contact.receivedNanos() < maxAgeNanos);
+    }
+
     private static long extrapolateTime(RegionLink.Contact contact, long elapsedNanos) {
         return contact.status().getRegionTimeMillis()
                 + Duration.ofNanos(elapsedNanos).toMillis();

@@ -138,10 +138,11 @@ public final class ExemptionImporter {
                     .forEach(index ->
                             unenrolledHomeIds.remove(directory.getRecord(index).getHomeId()));
             Set<ExemptionRequest> seenRequests = new HashSet<>();
+            long earliestMillis = replica.getEarliestEpochMillis();
             for (ExemptionFileParser.Row row : rows) {
                 ExemptionRequest request = row.request();
                 Instant until = request.until();
-                if (until != null && until.toEpochMilli() <= replica.getEpochMillis()) {
+                if (until != null && until.toEpochMilli() <= earliestMillis) {
                     expiredLines.add(row.lineNumber());
                     continue;
                 }

@@ -40,6 +40,17 @@ class CenterClockTest {
         assertThat(readClock(5_000, createContact(0, 3_600_000, 0))).isEqualTo(NOW_MILLIS + 5_000);
     }
 
+    @Test
+    void isUncheckedWithoutRecentContact() {
+        var host = new FixedTimeSource(NOW_MILLIS, 0);
+
+        assertThat(new CenterClock(host, List::of).isUnchecked()).isTrue();
+        assertThat(new CenterClock(host, () -> List.of(createContact(0, 3_600_000, 0))).isUnchecked())
+                .isTrue();
+        assertThat(new CenterClock(host, () -> List.of(createContact(0, 500, 0))).isUnchecked())
+                .isFalse();
+    }
+
     private static long readClock(long wallOffsetMillis, RegionLink.Contact... contacts) {
         return new CenterClock(new FixedTimeSource(NOW_MILLIS + wallOffsetMillis, 0), () -> List.of(contacts))
                 .getEpochMillis();

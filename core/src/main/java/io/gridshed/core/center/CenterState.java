@@ -61,6 +61,12 @@ public final class CenterState {
     /** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
     private int entryVersion = FORMAT.currentVersion();
 
+    /** The time of the last entry whose proposer had checked its clock against a region. */
+    private long checkedTimeMillis;
+
+    /** The earliest that the present time can be, for the entry that is being applied. It decides what is over. */
+    private long earliestMillis;
+
     private final RestrictionTable restrictions;
     private final Enrollment enrollment;
 
@@ -119,12 +125,21 @@ public final class CenterState {
         return messages;
     }
 
+    /** Returns a lower bound of the present time, for a clock that may be ahead. */
+    public long limitToCheckedTime(long uncheckedMillis) {
+        return Math.min(uncheckedMillis, checkedTimeMillis);
+    }
+
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
         FORMAT.checkVersion(entry.getFormatVersion());
         entryVersion = entry.getFormatVersion();
         entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
+        if (entryVersion >= 4 && !entry.getIsTimeUnchecked()) {
+            checkedTimeMillis = nowMillis;
+        }
+        earliestMillis = entry.getIsTimeUnchecked() ? limitToCheckedTime(nowMillis) : nowMillis;
         switch (entry.getContentCase()) {
             case REQUEST -> {
                 return decideOnce(entry.getRequest(), nowMillis).toByteArray();
@@ -158,6 +173,7 @@ public final class CenterState {
                 .setFormatVersion(FORMAT.currentVersion())
                 .setLastEpoch(cells.getLastEpoch())
                 .setLastOutboxSequence(outbox.getLastSequence())
+                .setCheckedTimeMillis(checkedTimeMillis)
                 .build();
         return Streams.concat(
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
@@ -184,6 +200,7 @@ public final class CenterState {
                 FORMAT.checkVersion(record.getHeader().getFormatVersion());
                 cells.restoreLastEpoch(record.getHeader().getLastEpoch());
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
+                checkedTimeMillis = record.getHeader().getCheckedTimeMillis();
             }
             case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
@@ -296,13 +313,15 @@ public final class CenterState {
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
             case CREATE_EVENT -> events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis);
             case AMEND_EVENT ->
-                openAdr.amendEvent(request.getAmendEvent(), !request.hasOpenadrChange(), nowMillis, entryVersion);
-            case CANCEL_EVENTS -> openAdr.cancelEvents(request.getCancelEvents(), nowMillis, entryVersion);
+                openAdr.amendEvent(request.getAmendEvent(), !request.hasOpenadrChange(), earliestMillis, entryVersion);
+            case CANCEL_EVENTS ->
+                openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis, entryVersion);
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(
                         requestId,
                         createRestrictionRecord(
-                                request.getAddRestriction(), request.getPrincipal(), CENTER_SITE, nowMillis));
+                                request.getAddRestriction(), request.getPrincipal(), CENTER_SITE, nowMillis),
+                        earliestMillis);
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
             case RELEASE_DEVICES -> enrollment.releaseDevices(requestId, request.getReleaseDevices());
             case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());

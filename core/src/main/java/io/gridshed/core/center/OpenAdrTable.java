@@ -73,8 +73,12 @@ public final class OpenAdrTable {
         return result.build();
     }
 
-    /** Applies an operator's cancel, which ends the whole OpenADR event of each dispatch event that it selects. */
-    Decision cancelEvents(CancelEvents request, long nowMillis, int entryVersion) {
+    /**
+     * Applies an operator's cancel, which ends the whole OpenADR event of each dispatch event that it selects.
+     *
+     * @param earliestMillis a lower bound of the present time, which decides what is over
+     */
+    Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis, int entryVersion) {
         String namedId = request.getEventId();
         Optional<EventRecord> named = events.findEvent(namedId);
         if (entryVersion < OPERATOR_TRACKING_VERSION || (!namedId.isEmpty() && named.isEmpty())) {
@@ -84,9 +88,9 @@ public final class OpenAdrTable {
         named.ifPresent(_ -> selectedIds.add(namedId));
         for (EventRecord event : events.listEvents()) {
             if (named.isEmpty()
-                    ? events.mayStillCurtail(event, nowMillis)
+                    ? events.mayStillCurtail(event, earliestMillis)
                     : getFirstEventId(event).equals(getFirstEventId(named.get()))
-                            && (nowMillis < EventTable.getHardEndMillis(event)
+                            && (earliestMillis < EventTable.getHardEndMillis(event)
                                     || event.getSharesMap().values().stream().anyMatch(EventTable::isUndelivered))) {
                 selectedIds.add(event.getEventId());
             }
@@ -95,7 +99,7 @@ public final class OpenAdrTable {
             EventLink link = object.getLink();
             boolean isSelected = link.getEventIdsList().stream().anyMatch(selectedIds::contains)
                     || (namedId.isEmpty()
-                            && link.getStepsList().stream().anyMatch(step -> nowMillis < step.getEndMillis()));
+                            && link.getStepsList().stream().anyMatch(step -> earliestMillis < step.getEndMillis()));
             if (isSelected && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
                 updateLink(
                         object,

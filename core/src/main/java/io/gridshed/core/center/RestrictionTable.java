@@ -76,9 +76,9 @@ public final class RestrictionTable {
                 .toList();
     }
 
-    Decision addRestriction(String requestId, RestrictionRecord.Builder record) {
+    Decision addRestriction(String requestId, RestrictionRecord.Builder record, long earliestMillis) {
         Restriction restriction = record.getRestriction();
-        Optional<Decision> refusal = checkRestriction(restriction, record.getCreatedMillis());
+        Optional<Decision> refusal = checkRestriction(restriction, earliestMillis);
         if (refusal.isPresent()) {
             return refusal.get();
         }

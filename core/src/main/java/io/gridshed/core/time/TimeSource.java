@@ -7,4 +7,9 @@ public interface TimeSource {
 
     /** Returns nanoseconds since an arbitrary origin. The value never decreases. */
     long getMonotonicNanos();
+
+    /** Returns true while a source that checks its time against other machines cannot do so. */
+    default boolean isUnchecked() {
+        return false;
+    }
 }

@@ -21,6 +21,7 @@ import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Map;
@@ -349,6 +350,45 @@ class CenterEventsTest {
                         .setEventId("E1")
                         .setTargetWatts(targetWatts)
                         .setGuardLimits(LIMITS)));
+    }
+
+    @Test
+    void takesNothingForOverByAClockThatNoRegionHasChecked() {
+        center.importDevices("north", "H1", "d1");
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        long endMillis = center.nowMillis + 2 * HOUR_MILLIS;
+        center.nowMillis += 5 * HOUR_MILLIS;
+
+        Decision exemption = submitWithUncheckedTime(OperatorRequest.newBuilder()
+                .setRequestId("exempt")
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("x1")
+                        .addDeviceIds("d1")
+                        .setEndMillis(endMillis)));
+        Decision amend = submitWithUncheckedTime(OperatorRequest.newBuilder()
+                .setRequestId("amend")
+                .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setTargetWatts(50)));
+
+        assertThat(List.of(exemption, amend)).noneMatch(Decision::hasRefusal);
+    }
+
+    @Test
+    void cancelsAllEventsThroughANodeWhoseUncheckedClockIsAhead() {
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        center.nowMillis += 5 * HOUR_MILLIS;
+        submitWithUncheckedTime(OperatorRequest.newBuilder().setRequestId("earlier"));
+
+        Decision cancel = submitWithUncheckedTime(
+                OperatorRequest.newBuilder().setRequestId("cancel").setCancelEvents(CancelEvents.getDefaultInstance()));
+
+        assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("north", "south");
+    }
+
+    private Decision submitWithUncheckedTime(OperatorRequest.Builder request) {
+        return CenterFixture.parseDecision(center.applyEntry(
+                CenterEntry.newBuilder().setIsTimeUnchecked(true).setRequest(request)));
     }
 
     private Decision cancelEvent(long rampMillis) {

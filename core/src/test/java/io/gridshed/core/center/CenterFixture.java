@@ -228,7 +228,7 @@ final class CenterFixture {
         return result;
     }
 
-    private static Decision parseDecision(byte[] bytes) {
+    static Decision parseDecision(byte[] bytes) {
         return parseMessage(Decision.parser(), bytes, "The decision");
     }
 }

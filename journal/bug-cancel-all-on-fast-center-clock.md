@@ -1,0 +1,14 @@
+# A center node with a fast clock acknowledged `cancel-all` and cancelled nothing
+
+**Found by** an independent test of the core. While the center was cut off, one of its nodes restarted with a clock 2 hours ahead. Its `cancel-all` was `acknowledged`, and after the healing 8 of 8 devices stayed curtailed.
+
+**Cause.** `cancel-all` leaves out events that are an hour past their hard end, by the time of its entry. A center node checks that time against the regions, and this one had reached none.
+The same time refused amends and timed exemptions as over, and skipped such rows of a medical list.
+
+**Fix.** The proposer marks an entry whose time it could not check. Such an entry decides what is over by the time of the last checked entry. Audit records keep the node's own time.
+
+We rejected two other fixes. Cancelling every event of the history would revise thousands of events. Slowing the whole clock to the last checked time would misdate the audit log after any restart in a partition.
+
+**Cost.** In that state, `cancel-all` also lists events that ended since the last checked entry, and an amend of one is `pending` until its region refuses it. Reads still use the node's own time.
+
+**Tests.** `CenterEventsTest.cancelsAllEventsThroughANodeWhoseUncheckedClockIsAhead` and `takesNothingForOverByAClockThatNoRegionHasChecked`.
