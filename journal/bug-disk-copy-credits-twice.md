@@ -15,8 +15,17 @@ option for the copy's time was rejected, since forgetting it pays twice.
 credited 760 Wh of a true 2,605. Each status call of the center now says when that node first reached the region, and a time before the cell's start
 marks the cell as live. Any call of the center would not do, since copies of the center and a region may be started together.
 
+A second independent test found three more gaps, each on real processes:
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| The backup began while the copy was still starting | No voter had answered the status call, which counted as a live cell: 2,079 Wh for a true 1,013 | The backup asks again after the snapshot, and fails the site without an answer |
+| The copy was started twice | The first run's entries counted as the lost cell's: 2,090 Wh for a true 1,007 | A file in the node's directory keeps the first start until the cell is reached |
+| A result was due in the copy | It signed a second version 1, and later requests had no effect | A cell that no device and no site has reached publishes nothing by itself |
+
 **Cost.** A new route, an optional field in `backup.json`, and one in the status call. A live cell is still treated as a copy if no device has
 reached it since a restart, and the center is cut off or has restarted too. That shows as a `lost_period`.
 
-**Test.** `CenterContactTest`, `SiteLossTest.endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation`,
+**Test.** `CenterContactTest`, `UnreachedPeriodTest`, `ResultVersionsTest.publishesNoVersionByItselfInAnIsolatedCell`,
+`BackupWriterTest.asksACellAgainThatWasStillStartingBeforeItsSnapshot`, `SiteLossTest.endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation`,
 `BackupWriterTest.recordsSinceWhenNoDeviceHasReachedACell`.

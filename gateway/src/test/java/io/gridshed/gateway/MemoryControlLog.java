@@ -6,6 +6,7 @@ import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.OptOutReports;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -96,6 +97,10 @@ final class MemoryControlLog {
     void startRebuild() {
         appendChange(change -> change.setSetEpoch(
                 SetEpoch.newBuilder().setCellId("cell").setEpoch(EPOCH + 1).setIsRebuild(true)));
+    }
+
+    void raiseEpoch(long epoch) {
+        appendChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(epoch)));
     }
 
     void revokeKey(int deviceIndex) {

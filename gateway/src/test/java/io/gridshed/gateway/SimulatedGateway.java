@@ -44,6 +44,10 @@ public final class SimulatedGateway {
         cell.devices.set(0, cell.createDevice(0, keyGeneration));
     }
 
+    public void raiseEpoch(long epoch) {
+        cell.log.raiseEpoch(epoch);
+    }
+
     public void startRebuild() {
         cell.log.startRebuild();
     }

@@ -4,6 +4,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.BackupStatus;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;
@@ -49,9 +50,10 @@ final class BackupWriter {
         Instant startedAt = SystemTimeSource.INSTANCE.getInstant();
         ClusterDirectory.createPrivateDirectories(backupDirectory);
         if (sites.contains(ClusterConfig.CENTER)) {
-            downloadSite(ClusterConfig.CENTER, null);
+            downloadSite(ClusterConfig.CENTER, CellStatuses.NONE);
         }
-        downloadRegions(config.getRegionNames().stream().filter(sites::contains).toList());
+        boolean hasForwardedReadings = downloadRegions(
+                config.getRegionNames().stream().filter(sites::contains).toList());
         List<BackupManifest.Archive> archives =
                 archivesBySite.values().stream().flatMap(List::stream).toList();
         if (!archives.isEmpty()) {
@@ -63,16 +65,25 @@ final class BackupWriter {
                     Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
             DurableFiles.syncPath(backupDirectory);
         }
-        return config.getSiteNames().stream()
+        List<String> failedSites = config.getSiteNames().stream()
                 .filter(site -> sites.contains(site) && !archivesBySite.containsKey(site))
                 .toList();
+        if (!hasForwardedReadings) {
+            throw new IOException(
+                    "%s can be restored, but may lack readings that the regions forwarded during each of %d attempts%s. Take the backup again once gridshed_readings_outbox_bytes has fallen."
+                            .formatted(
+                                    backupDirectory,
+                                    MAX_PASS_COUNT,
+                                    failedSites.isEmpty() ? "" : ", and lacks sites=" + failedSites));
+        }
+        return failedSites;
     }
 
     /**
      * Readings that a region forwards between the destination's snapshot and its own are in neither. So the regions are read
-     * again until no batch from before the backup's start has moved to an earlier one.
+     * again until no batch from before the backup's start has moved to an earlier one. Returns false if one did in every pass.
      */
-    private void downloadRegions(List<String> regions) throws IOException {
+    private boolean downloadRegions(List<String> regions) throws IOException {
         Map<String, Long> startIndexes = new HashMap<>();
         CellStatuses after = CellStatuses.readStatuses(cluster, regions);
         for (int passCount = 0; passCount < MAX_PASS_COUNT; passCount++) {
@@ -80,27 +91,36 @@ final class BackupWriter {
             for (String region : regions) {
                 before.findNewestStatus(region)
                         .ifPresent(status -> startIndexes.putIfAbsent(region, status.readingsIndex()));
-                downloadSite(region, before.findUnreachedSince(region).orElse(null));
+                downloadSite(region, before);
             }
             List<String> laterRegions =
                     regions.stream().filter(archivesBySite::containsKey).skip(1).toList();
             if (laterRegions.isEmpty()) {
-                return;
+                return true;
             }
             CellStatuses present = CellStatuses.readStatuses(cluster, regions);
             if (laterRegions.stream()
                     .noneMatch(region ->
                             present.mayHaveForwardedSince(before, region, startIndexes.getOrDefault(region, 0L)))) {
-                return;
+                return true;
             }
             progress.println("Readings may have moved between regions meanwhile");
             after = present;
         }
-        throw new IOException("The regions forwarded earlier readings during each of " + MAX_PASS_COUNT
-                + " attempts. Take the backup again once gridshed_readings_outbox_bytes has fallen.");
+        return false;
     }
 
-    private void downloadSite(String site, @Nullable Instant unreachedSince) {
+    /** A region that was still starting has given no status before its snapshot. */
+    private @Nullable Instant findUnreachedSince(String region, CellStatuses before) throws IOException {
+        CellStatuses statuses =
+                before.hasAnswered(region) ? before : CellStatuses.readStatuses(cluster, List.of(region));
+        if (!statuses.hasAnswered(region)) {
+            throw new IOException("No voter has answered " + BackupStatus.PATH);
+        }
+        return statuses.findUnreachedSince(region).orElse(null);
+    }
+
+    private void downloadSite(String site, CellStatuses before) {
         archivesBySite.remove(site);
         List<BackupManifest.Archive> archives = new ArrayList<>();
         try {
@@ -112,7 +132,7 @@ final class BackupWriter {
                         site,
                         log,
                         BackupManifest.computeFileHash(file),
-                        log == LogKind.CONTROL ? unreachedSince : null));
+                        log == LogKind.CONTROL ? findUnreachedSince(site, before) : null));
             }
             archivesBySite.put(site, archives);
         } catch (ProblemException | IOException e) {

@@ -9,6 +9,7 @@ import io.gridshed.client.operator.BackupStatus;
 import io.gridshed.client.operator.OperatorClient;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,22 +19,28 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The answers of each region's voters at one moment. A region that is down, or runs an earlier release, has none. */
+/** The answers of each region's voters at one moment. A region that is down is absent. One of an earlier release has no status. */
 record CellStatuses(Map<String, List<BackupStatus>> statusesByRegion) {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
+    static final CellStatuses NONE = new CellStatuses(Map.of());
+
     static CellStatuses readStatuses(ClusterDirectory cluster, Collection<String> regions) {
-        Map<String, List<CompletableFuture<Optional<BackupStatus>>>> answers = Maps.toMap(
+        Map<String, List<CompletableFuture<Optional<List<BackupStatus>>>>> answers = Maps.toMap(
                 regions,
                 region -> cluster.readConfig().getVoters(region).stream()
                         .map(node -> CompletableFuture.supplyAsync(
                                 () -> findStatus(cluster, node), Thread::startVirtualThread))
                         .toList());
-        return new CellStatuses(new TreeMap<>(Maps.transformValues(
-                answers,
-                futures -> futures.stream()
-                        .flatMap(future -> future.join().stream())
-                        .toList())));
+        Map<String, List<BackupStatus>> statuses = new TreeMap<>();
+        answers.forEach((region, futures) -> futures.forEach(future -> future.join()
+                .ifPresent(answer ->
+                        statuses.computeIfAbsent(region, _ -> new ArrayList<>()).addAll(answer))));
+        return new CellStatuses(statuses);
+    }
+
+    boolean hasAnswered(String region) {
+        return statusesByRegion.containsKey(region);
     }
 
     Optional<BackupStatus> findNewestStatus(String region) {
@@ -41,14 +48,17 @@ record CellStatuses(Map<String, List<BackupStatus>> statusesByRegion) {
                 .max(Comparator.comparingLong(BackupStatus::readingsIndex));
     }
 
-    /** Returns the start of the region's first voter, if none has heard of a device since its own start. */
+    /** Returns the median of the times since which the voters are unreached, if all are. A minority appends no entry. */
     Optional<Instant> findUnreachedSince(String region) {
         List<Instant> starts = statusesByRegion.getOrDefault(region, List.of()).stream()
                 .map(BackupStatus::unreachedSince)
                 .toList();
         return starts.stream().anyMatch(Objects::isNull)
                 ? Optional.empty()
-                : starts.stream().min(Comparator.naturalOrder());
+                : starts.stream()
+                        .sorted()
+                        .skip(Math.max(0, starts.size() - 1) / 2)
+                        .findFirst();
     }
 
     /** Returns whether {@code region} may have forwarded a batch up to {@code maxIndex} since {@code earlier}. */
@@ -65,13 +75,14 @@ record CellStatuses(Map<String, List<BackupStatus>> statusesByRegion) {
                         oldest.getValue() <= maxIndex && !oldest.getValue().equals(remaining.get(oldest.getKey())));
     }
 
-    private static Optional<BackupStatus> findStatus(ClusterDirectory cluster, NodeConfig node) {
+    /** Returns nothing if the node does not answer, and an empty list if its release lacks the route. */
+    private static Optional<List<BackupStatus>> findStatus(ClusterDirectory cluster, NodeConfig node) {
         try (var client = OperatorClient.connectToSite(cluster, List.of(node), Duration.ZERO)) {
-            return Optional.of(client.sendRequest(
+            return Optional.of(List.of(client.sendRequest(
                     ApiRequest.createRequest("GET", BackupStatus.PATH).withAttemptTimeout(STATUS_TIMEOUT),
-                    BackupStatus.class));
-        } catch (ProblemException _) {
-            return Optional.empty();
+                    BackupStatus.class)));
+        } catch (ProblemException e) {
+            return e.getProblem().status() == 404 ? Optional.of(List.of()) : Optional.empty();
         }
     }
 }

@@ -79,6 +79,21 @@ final class EventSettler {
                 List.copyOf(regions.values()));
     }
 
+    /** Returns whether neither the center nor a region has a version that {@code settled} names. */
+    boolean isLostEverywhere(SettledEvent settled) {
+        List<SettledRegion> regions = settled.regions();
+        if (regions == null) {
+            return false;
+        }
+        List<ResultVersion> versions =
+                VersionHistory.fetchHistory(client, settled.eventId()).versions();
+        List<String> hashes = Lists.transform(regions, SettledRegion::hash);
+        return versions.stream().noneMatch(version -> version.event().hash().equals(settled.hash()))
+                && versions.getLast().listRegionalManifests().stream()
+                        .flatMap(listed -> client.listRegionalVersions(settled.eventId(), listed.region()).stream())
+                        .noneMatch(stored -> hashes.contains(stored.hash()));
+    }
+
     /** Keeps what was paid for an event whose settled version the center has lost. */
     SettledEvent keepLostEvent(SettledEvent settled) {
         omissions.add(new Omission(

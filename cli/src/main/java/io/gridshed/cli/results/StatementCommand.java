@@ -121,6 +121,11 @@ final class StatementCommand extends OperatorCommand {
             SettledEvent settled = previousEvents.remove(manifest.eventId());
             EventSummary summary = summaries.get(manifest.eventId());
             Instant eventStart = summary == null ? findWindowStart(version) : summary.start();
+            if (settled != null && !eventStart.isBefore(previous.periodEnd()) && settler.isLostEverywhere(settled)) {
+                // A later event has taken the identifier of one that a restore lost.
+                events.put(settled.eventId(), settler.keepLostEvent(settled));
+                settled = null;
+            }
             if (settled != null || series.contains(eventStart)) {
                 getErr().println("Reading event " + manifest.eventId() + ", version " + manifest.version());
                 boolean isInPeriod = settled == null && !eventStart.isBefore(previous.periodEnd());

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class BackupWriterTest {
     private final List<HttpsServer> servers = new ArrayList<>();
     private final Map<String, HttpHandler> snapshotHandlers = new ConcurrentHashMap<>();
     private final Map<String, BackupStatus> statusesByRegion = new ConcurrentHashMap<>();
+    private volatile int absentStatusCode = 404;
     private ClusterDirectory cluster;
 
     @BeforeEach
@@ -67,7 +69,8 @@ class BackupWriterTest {
             server.createContext("/health/live", HttpExchange::close);
             server.createContext(BackupStatus.PATH, exchange -> {
                 BackupStatus status = statusesByRegion.get(node.site());
-                sendResponse(exchange, status == null ? 404 : 200, Mappers.JSON.writeValueAsString(status));
+                sendResponse(
+                        exchange, status == null ? absentStatusCode : 200, Mappers.JSON.writeValueAsString(status));
             });
             server.start();
             servers.add(server);
@@ -116,6 +119,37 @@ class BackupWriterTest {
                 .filteredOn(archive -> archive.log() == LogKind.CONTROL)
                 .extracting(BackupManifest.Archive::unreachedSince)
                 .containsExactly(Instant.EPOCH, null);
+    }
+
+    @Test
+    void asksACellAgainThatWasStillStartingBeforeItsSnapshot() throws IOException {
+        absentStatusCode = 503;
+        statusesByRegion.put("south", new BackupStatus(1, Map.of(), null));
+        snapshotHandlers.put("north-1", exchange -> {
+            statusesByRegion.put("north", new BackupStatus(1, Map.of(), Instant.EPOCH));
+            sendResponse(exchange, 200, "north-1");
+        });
+
+        assertThat(writeBackup()
+                        .findArchive("north", LogKind.CONTROL)
+                        .orElseThrow()
+                        .unreachedSince())
+                .isEqualTo(Instant.EPOCH);
+    }
+
+    @Test
+    void keepsTheBackupIfEarlierReadingsAreForwardedDuringEveryPass() throws IOException {
+        var oldestIndex = new AtomicLong();
+        statusesByRegion.put("south", new BackupStatus(1000, Map.of("north", 0L), null));
+        snapshotHandlers.put("south-1", exchange -> {
+            statusesByRegion.put("south", new BackupStatus(1000, Map.of("north", oldestIndex.incrementAndGet()), null));
+            sendResponse(exchange, 200, "south-1");
+        });
+
+        assertThatThrownBy(this::writeBackup).hasMessageContaining("gridshed_readings_outbox_bytes");
+
+        assertThat(BackupManifest.readManifest(directory.resolve("backup")).listSites())
+                .containsExactlyElementsOf(REGIONS);
     }
 
     @Test

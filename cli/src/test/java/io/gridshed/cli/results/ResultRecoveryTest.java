@@ -157,6 +157,29 @@ class ResultRecoveryTest extends OneRegionFixture {
     }
 
     @Test
+    void settlesALaterEventThatHasTheIdentifierOfALostOne() throws IOException {
+        publishFirstVersion();
+        createStatement("2026-08-01", "2026-08-15");
+        cluster.close();
+        cluster = new ResultCluster(directory.resolve("restored"), "north");
+        north = cluster.regions.getFirst();
+        north.advanceTime(Duration.ofDays(2));
+        cluster.runEvent(List.of());
+        ResultVersion later = cluster.client.requestVersion("E1");
+
+        Statement statement =
+                createStatement("2026-08-15", "2026-08-22", "--previous=" + directory.resolve("2026-08-15"));
+
+        assertThat(statement.events())
+                .extracting(
+                        Statement.SettledEvent::hash,
+                        Statement.SettledEvent::inPeriod,
+                        Statement.SettledEvent::previousVersion)
+                .containsExactly(tuple(later.event().hash(), true, 0));
+        assertThat(statement.adjustmentWh()).isZero();
+    }
+
+    @Test
     void keepsAVersionThatWasSettledBeforeItWasLost() throws IOException {
         publishFirstVersion();
         ResultVersion settled = publishCorrection(100);

@@ -42,6 +42,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -96,6 +97,8 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     private final RegionStateMachine state = new RegionStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
     volatile boolean isClockConfirmed = true;
+    volatile boolean isIsolated;
+    final AtomicInteger isolationCheckCount = new AtomicInteger();
     private volatile long nowMillis = START.toEpochMilli();
     private final Set<Long> expiredStartMillis = ConcurrentHashMap.newKeySet();
     private long centerSequence;
@@ -298,5 +301,11 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     private static RoaringBitmap createBitmap(List<Integer> deviceIndexes) {
         return RoaringBitmap.bitmapOf(
                 deviceIndexes.stream().mapToInt(Integer::intValue).toArray());
+    }
+
+    @Override
+    public boolean isIsolated() {
+        isolationCheckCount.incrementAndGet();
+        return isIsolated;
     }
 }

@@ -117,6 +117,12 @@ final class Enrollment {
             }
             earlierRecords.put(index, earlier);
             directory.updateAttributes(index, merged);
+            if (entryVersion.getAsInt() >= 4
+                    && finalRegion.isEmpty()
+                    && directory.getKeyGeneration(index) < batch.getMinKeyGeneration()) {
+                // No request can rotate a removed device's key, whose secret may have leaked.
+                directory.incrementKeyGeneration(index, batch.getMinKeyGeneration());
+            }
             switch (directory.getOwnership(index)) {
                 case DEVICE_OWNERSHIP_RELEASING ->
                     directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_RELEASING, region);

@@ -189,8 +189,9 @@ public final class RegionStateMachine implements RegionState {
     /** @param isTimeUnconfirmed as in {@code AdvanceTimeEntry} */
     public boolean isWorkDue(long timeMillis, boolean isTimeUnconfirmed) {
         RegionData currentData = data;
-        return (!isTimeUnconfirmed && currentData.restrictions.isEndDue(timeMillis))
-                || currentData.programs.isSeasonDue(timeMillis)
+        return (!isTimeUnconfirmed
+                        && (currentData.restrictions.isEndDue(timeMillis)
+                                || currentData.programs.isSeasonDue(timeMillis)))
                 || currentData.events.getUnfinishedEvents().stream()
                         .anyMatch(tracked -> EventLifecycle.isWorkDue(tracked, timeMillis));
     }
@@ -460,8 +461,8 @@ public final class RegionStateMachine implements RegionState {
     private void advanceTime(EntryContext context, AdvanceTimeEntry advance) {
         if (!advance.getIsTimeUnconfirmed()) {
             data.restrictions.removeEndedRestrictions(context.timeMillis());
+            data.programs.startDueSeasons(context);
         }
-        data.programs.startDueSeasons(context);
         var lifecycle = new EventLifecycle(data, context);
         data.events
                 .getUnfinishedEvents()

@@ -176,6 +176,7 @@ final class RegistryChangeApplier {
         }
         if (request.hasEarlierResults()) {
             recordEarlierResults(request.getEarlierResults());
+            new RestoreApplier(data, context).recordLostEvents(request);
         }
         data.header = data.header.toBuilder()
                 .clearIsRebuilding()

@@ -55,6 +55,24 @@ class SiteLossTest {
     }
 
     @Test
+    void namesTheLostPeriodOfAnEventThatRanAfterTheBackupAndHasNoResult() {
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        createEvent("E1", START_MILLIS + HOUR_MILLIS);
+        center.nowMillis += 3 * HOUR_MILLIS;
+
+        rebuildCell(center.restoreCell("north", backup));
+
+        assertThat(findLostPeriod("E1"))
+                .isEqualTo(new LostPeriod(
+                        Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS),
+                        Instant.ofEpochMilli(START_MILLIS + 2 * HOUR_MILLIS)));
+        center.restoreCenter(centerBackup);
+        assertThat(center.state.getEvents().findEvent("E1").orElseThrow().getIsCancelled())
+                .isFalse();
+    }
+
+    @Test
     void endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation() {
         createEvent("E1", START_MILLIS);
         center.nowMillis += 60_000;

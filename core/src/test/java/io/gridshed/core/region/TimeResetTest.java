@@ -4,6 +4,7 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ResetTimeEntry;
@@ -64,6 +65,25 @@ class TimeResetTest {
         resetTime();
 
         assertThat(region.state.getExemptDevices()).containsExactly(1);
+    }
+
+    @Test
+    void keepsTheSeasonCountsThroughAnUnconfirmedTimeBeyondTheNextSeasonStart() {
+        long seasonStartMillis = START_MILLIS + Duration.ofDays(1).toMillis();
+        region.applyChange(change -> change.setPutProgram(Program.newBuilder()
+                .setName("standard")
+                .setMaxEventsPerSeason(1)
+                .setSeasonStartMillis(seasonStartMillis)));
+        region.startEvent("E1", 0, 1);
+        region.nowMillis = seasonStartMillis + 1;
+        region.applyEntry(
+                entry -> entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsTimeUnconfirmed(true)));
+
+        resetTime();
+
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
+        region.advanceBy(Duration.ofDays(1));
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isZero();
     }
 
     private void addLocalExemption(String restrictionId, String deviceId, long endMillis) {

@@ -39,6 +39,9 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     /** The key generations per secret that are tried for a device of another region. Each costs one HMAC. */
     private static final int TESTED_GENERATION_COUNT = 64;
 
+    /** After a restore of the center, epochs and key generations derive from the clock, so too many generations are possible. */
+    private static final long MIN_RESTORED_EPOCH = 1L << 40;
+
     /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
     private static final int MAX_EARLY_PACKET_COUNT = 4;
 
@@ -167,10 +170,11 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         int minGeneration =
                 deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : shared.registry().getKeyGeneration(deviceIndex);
         return (deviceIndex == DeviceIdTable.NOT_FOUND || !shared.registry().isOwned(deviceIndex))
-                && deriver.streamFirstGenerations(TESTED_GENERATION_COUNT)
-                        .filter(generation -> generation >= minGeneration)
-                        .anyMatch(generation ->
-                                MqttBinding.isPasswordValid(deriver.deriveKey(deviceId, generation), password));
+                && (shared.state().getEpoch() >= MIN_RESTORED_EPOCH
+                        || deriver.streamFirstGenerations(TESTED_GENERATION_COUNT)
+                                .filter(generation -> generation >= minGeneration)
+                                .anyMatch(generation -> MqttBinding.isPasswordValid(
+                                        deriver.deriveKey(deviceId, generation), password)));
     }
 
     /** Returns false, without an answer, if this node's registry does not have the credentials. */

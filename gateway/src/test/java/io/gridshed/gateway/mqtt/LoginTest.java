@@ -119,6 +119,21 @@ class LoginTest {
                 .isEqualTo(CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
     }
 
+    @Test
+    void refusesNoKeyOfAnArrivingDeviceThatWasRotatedAfterARestoreOfTheCenter() {
+        long restoreMillis = 1_800_000_000_000L;
+        var deriver = new DeviceKeyDeriver(gateway.getDeviceSecret());
+        byte[] key = deriver.deriveKey("arriving", deriver.getMinGenerationAfterRestore(restoreMillis));
+        DeviceCredentials revoked = gateway.getCredentials();
+        gateway.raiseEpoch(restoreMillis);
+        gateway.rotateKey();
+
+        assertThat(readReturnCode(logIn(createCredentials("arriving", key), MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
+        assertThat(readReturnCode(logIn(revoked, MAX_PACKET_LENGTH)))
+                .isEqualTo(CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
+    }
+
     /** The key that the older secret gives for that generation may be known to whoever has that secret. */
     @Test
     void judgesNoKeyWhoseSecretItLacks() {

@@ -19,17 +19,22 @@ import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one node's replica of the control log, with its region clock, periodic work and services. */
 public final class RegionControl implements ControlPlane, AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REACH_INTERVAL = Duration.ofSeconds(2);
 
     private final ReplicatedLog log;
     private final RegionStateMachine state;
@@ -42,6 +47,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ZoneId timeZone;
     private final TaskRunner tasks;
     private final RandomGenerator random;
+    private volatile @Nullable UnreachedPeriod unreachedPeriod;
 
     private RegionControl(
             NodeContext context,
@@ -106,9 +112,26 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         return localOperations::recordAction;
     }
 
-    /** Returns whether neither a device nor the running cluster has reached the cell since {@code startMillis}. */
-    public boolean isUnreachedSince(long startMillis) {
-        return statusReader.isUnreachedSince(startMillis);
+    /** Starts an {@link UnreachedPeriod} in the node's directory. */
+    public void trackUnreachedPeriod(Path nodeDirectory, long startMillis) throws IOException {
+        UnreachedPeriod period = UnreachedPeriod.openPeriod(nodeDirectory, startMillis, statusReader::isUnreachedSince);
+        unreachedPeriod = period;
+        tasks.repeatTask("control-reach", REACH_INTERVAL, () -> {
+            if (isClockValid()) {
+                var _ = period.findStart();
+            }
+        });
+    }
+
+    /** Returns since when neither a device nor the running cluster has reached the cell, if that is so. */
+    public Optional<Instant> findUnreachedSince() {
+        return Optional.ofNullable(unreachedPeriod).flatMap(UnreachedPeriod::findStart);
+    }
+
+    @Override
+    public boolean isIsolated() {
+        UnreachedPeriod period = unreachedPeriod;
+        return period != null && !period.hasEnded() && !isClockConfirmed();
     }
 
     /** Returns whether a majority of the voters derives the planned sets from {@code compact}. Blocks for up to 2 s. */

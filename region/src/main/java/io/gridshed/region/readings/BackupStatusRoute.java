@@ -7,11 +7,12 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.http.Route;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** Answers {@link BackupStatus#PATH} on a voter. */
-record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, LongPredicate isUnreachedSince, Instant startedAt) {
+record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, Supplier<Optional<Instant>> findUnreachedSince) {
     Route createRoute() {
         return Route.defineRoute(
                         "GET", BackupStatus.PATH, Permission.ADMINISTER, "Read what a backup needs besides snapshots")
@@ -26,6 +27,6 @@ record BackupStatusRoute(ReplicatedLog log, ReadingOutbox outbox, LongPredicate 
         return new BackupStatus(
                 log.getStatus().appliedIndex(),
                 oldestIndexes,
-                isUnreachedSince.test(startedAt.toEpochMilli()) ? startedAt : null);
+                findUnreachedSince.get().orElse(null));
     }
 }

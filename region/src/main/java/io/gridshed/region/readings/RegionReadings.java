@@ -18,7 +18,8 @@ import io.grpc.BindableService;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
@@ -98,9 +99,8 @@ public final class RegionReadings implements AutoCloseable {
         return log;
     }
 
-    /** @param startedAt a time before this node's first entry in the control log */
-    public Route createBackupRoute(LongPredicate isUnreachedSince, Instant startedAt) {
-        return new BackupStatusRoute(log, stateMachine.getOutbox(), isUnreachedSince, startedAt).createRoute();
+    public Route createBackupRoute(Supplier<Optional<Instant>> findUnreachedSince) {
+        return new BackupStatusRoute(log, stateMachine.getOutbox(), findUnreachedSince).createRoute();
     }
 
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */

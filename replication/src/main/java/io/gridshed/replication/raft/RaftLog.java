@@ -148,6 +148,7 @@ public final class RaftLog implements ReplicatedLog {
             var snapshots = new SnapshotStore(directory.getGroupDirectory());
             snapshots.init(storage);
             snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), null, snapshot);
+            snapshots.markRestored();
         }
         DurableFiles.syncTree(directory.getRoot());
         directory.markInitialized();

@@ -23,6 +23,7 @@ import java.util.Set;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -48,6 +49,9 @@ final class SnapshotStore implements StateMachineStorage {
     /** Ratis sends only files below this directory. */
     private final Path publishedDirectory;
 
+    /** Exists from a restore until the replica's first start. */
+    private final Path restoreMarker;
+
     private final Path stagingDirectory;
     private final Path receivingDirectory;
     private final Path receivedDirectory;
@@ -64,6 +68,7 @@ final class SnapshotStore implements StateMachineStorage {
 
     SnapshotStore(Path groupDirectory) {
         publishedDirectory = groupDirectory.resolve("sm");
+        restoreMarker = groupDirectory.resolve("restored");
         stagingDirectory = groupDirectory.resolve("staging");
         receivingDirectory = groupDirectory.resolve("receiving");
         receivedDirectory = groupDirectory.resolve("received");
@@ -75,9 +80,29 @@ final class SnapshotStore implements StateMachineStorage {
         DurableFiles.deleteTree(stagingDirectory);
         DurableFiles.deleteTree(receivingDirectory);
         Files.createDirectories(publishedDirectory);
+        if (Files.exists(restoreMarker)) {
+            checkRestoredDirectory(storage.getStorageDir().getCurrentDir().toPath());
+        }
         Path newest = findNewestDirectory();
         latest = newest == null ? null : loadSnapshot(newest);
         adoptReceivedSnapshot();
+    }
+
+    void markRestored() throws IOException {
+        Files.createFile(restoreMarker);
+    }
+
+    /** A restored log that was copied over the lost one would continue with that one's snapshot or entries. */
+    private void checkRestoredDirectory(Path segmentDirectory) throws IOException {
+        if (MoreFiles.listFiles(publishedDirectory).size() > 1
+                || MoreFiles.listFiles(segmentDirectory).stream()
+                        .anyMatch(file -> LogSegmentPath.matchLogSegment(file) != null)) {
+            throw new IOException(
+                    "directory=%s has a restored log and files of an earlier one. Move the node's data away, and install its bundle again."
+                            .formatted(restoreMarker.getParent()));
+        }
+        Files.delete(restoreMarker);
+        DurableFiles.syncPath(restoreMarker.resolveSibling("."));
     }
 
     @Override

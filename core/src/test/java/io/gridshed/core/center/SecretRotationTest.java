@@ -1,0 +1,50 @@
+package io.gridshed.core.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SecretRotationTest {
+    private static final int NEW_SECRET_GENERATION = 1 << 16;
+
+    private final CenterFixture center = new CenterFixture();
+
+    @ParameterizedTest
+    @CsvSource({"north,true", "north,false", "south,true", "south,false"})
+    void enrollsARemovedDeviceAgainUnderTheNewestSecret(String region, boolean isRemovalConfirmed) {
+        center.importDevices("north", "", "removed", "enrolled");
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds("removed")));
+        if (isRemovalConfirmed) {
+            center.deliverAllItems();
+        }
+
+        importDevice(region, "removed");
+        importDevice("north", "enrolled");
+
+        assertThat(getKeyGeneration(region, "removed")).isEqualTo(NEW_SECRET_GENERATION);
+        assertThat(getKeyGeneration("north", "removed")).isEqualTo(NEW_SECRET_GENERATION);
+        assertThat(getKeyGeneration("north", "enrolled")).isZero();
+    }
+
+    private void importDevice(String region, String deviceId) {
+        center.applyEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRegion(region)
+                        .setMinKeyGeneration(NEW_SECRET_GENERATION)
+                        .addDevices(
+                                DeviceRecord.newBuilder().setDeviceId(deviceId).setRatedWatts(1000))));
+        center.deliverAllItems();
+    }
+
+    private int getKeyGeneration(String region, String deviceId) {
+        return center.getCell(region).getRegistry().getKeyGeneration(center.getCellIndex(region, deviceId));
+    }
+}
