@@ -9,13 +9,16 @@ public final class SlowFlushDetector {
     public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
     private static final Duration SLOW_FLUSH_DURATION = Duration.ofMillis(150);
+    private static final int PERSISTENT_FLUSH_COUNT = 3;
 
     private final Ticker ticker;
     private long previousIndex = Long.MIN_VALUE;
     private long flushStartNanos;
     private boolean wasBehind;
     private boolean isPresentFlushSlow;
-    private boolean wasLastFlushSlow;
+
+    /** Of the last flushes, in a row. */
+    private long slowFlushCount;
 
     public SlowFlushDetector(Ticker ticker) {
         this.ticker = ticker;
@@ -24,7 +27,7 @@ public final class SlowFlushDetector {
     public boolean detectSlowFlush(long flushIndex, long lastIndex) {
         long nowNanos = ticker.read();
         if (flushIndex != previousIndex) {
-            wasLastFlushSlow = isPresentFlushSlow;
+            slowFlushCount = isPresentFlushSlow ? slowFlushCount + 1 : 0;
         }
         if (flushIndex != previousIndex || !wasBehind) {
             flushStartNanos = nowNanos;
@@ -32,6 +35,11 @@ public final class SlowFlushDetector {
         previousIndex = flushIndex;
         wasBehind = flushIndex < lastIndex;
         isPresentFlushSlow = wasBehind && nowNanos - flushStartNanos >= SLOW_FLUSH_DURATION.toNanos();
-        return isPresentFlushSlow || wasLastFlushSlow;
+        return isPresentFlushSlow || slowFlushCount > 0;
+    }
+
+    /** Returns whether several flushes in a row were slow, as of the last {@link #detectSlowFlush}. */
+    public boolean isPersistentlySlow() {
+        return slowFlushCount >= PERSISTENT_FLUSH_COUNT;
     }
 }

@@ -25,6 +25,11 @@ final class ReplicaHealth {
     private volatile boolean isDiskSlow;
     private volatile List<String> failedDuties = List.of();
 
+    ReplicaHealth() {
+        // No entry commits before the leader's own flush, and every read barrier waits for it.
+        addDuty("disk", () -> !slowFlushDetector.isPersistentlySlow());
+    }
+
     void addDuty(String name, BooleanSupplier check) {
         checksByDuty.put(name, check);
     }

@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import io.gridshed.replication.proto.MemberList;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,22 @@ class HandoverRuleTest {
                 }
             }
         }
+    }
+
+    @Test
+    void countsADiskAsPersistentlySlowAfterThreeSlowFlushesInARow() {
+        var detector = new SlowFlushDetector(ticker);
+        List<Boolean> verdicts = new ArrayList<>();
+        for (long durationMillis : List.of(500L, 500L, 50L, 500L, 500L, 500L, 50L)) {
+            long flushIndex = verdicts.size();
+            detector.detectSlowFlush(flushIndex, flushIndex + 1);
+            nowNanos += Duration.ofMillis(durationMillis).toNanos();
+            detector.detectSlowFlush(flushIndex, flushIndex + 1);
+            detector.detectSlowFlush(flushIndex + 1, flushIndex + 1);
+            verdicts.add(detector.isPersistentlySlow());
+        }
+
+        assertThat(verdicts).containsExactly(false, false, false, false, false, true, false);
     }
 
     private Optional<String> selectAfterDelay(ReplicaStatus leader, ReplicaStatus... voters) {
