@@ -10,14 +10,17 @@ A record with a zeroed sector looks like an unfinished write, and nothing else o
 
 ## Fix
 
-A sole voter writes each applied index to `applied-index` before it answers. At a start, a log that ends below that index stops the node, with
-its files unchanged. The file is not synced, since a second fsync per entry would add to every commit. A power loss can thus only lower the bound.
+A sole voter writes its commit index to `applied-index` before it applies an entry. At a start, a log that ends below that index stops the node, with
+its files unchanged.
 
-What remains: a sector that fails in the same power loss, among entries that were acknowledged after the kernel last wrote the file.
+The first version did not sync the file, to spare a second fsync per commit. A sector that failed in a power loss could then still take acknowledged entries
+with it unnoticed, since the file was as old as the kernel's last writeback. It is now synced. No test shows that, since it needs a power loss.
+
+The entries themselves cannot be recovered: a sole voter has no second copy.
 
 ## Cost
 
-One write of 16 bytes per entry on a sole voter. Not measured. A copy of a running sole voter's files that is not atomic may need `log accept-data-loss`.
+A second fsync per commit on a sole voter. Not measured. A copy of a running sole voter's files that is not atomic may need `log accept-data-loss`.
 
 ## Tests
 

@@ -36,7 +36,8 @@ public final class SuspendAwareTicker extends Ticker {
         this.wallMillis = wallMillis;
         this.uptimeNanos = uptimeNanos;
         // Of two samples, this takes the one that a delay between its reads has raised less.
-        initialUptimeOffsetNanos = Math.min(readUptimeOffsetNanos(), readUptimeOffsetNanos());
+        long firstOffsetNanos = readUptimeOffsetNanos();
+        initialUptimeOffsetNanos = Math.min(firstOffsetNanos, readUptimeOffsetNanos());
     }
 
     @Override

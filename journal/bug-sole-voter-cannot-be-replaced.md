@@ -1,0 +1,27 @@
+# A site's only voter could not be replaced
+
+**Found by** an independent test of replication.
+
+## How it showed
+
+After `cluster add-node --replace`, `log set-members` always failed with "This node has not caught up since its start".
+
+## Cause
+
+`--replace` removed the old voter from `cluster.yaml`. The command then had no member to send its request to. Sending it to the old voter would not have sufficed: the new
+node accepts no append before a voter in its own configuration has answered.
+
+## Fix
+
+The only voter stays in `cluster.yaml`, with a marker file. `set-members` adds the new node, removes the old one from the file, and then from the logs.
+
+By reading, that last step had a race. A node that is removed from the control log exited within 250 ms, and the readings log of two voters still needed its
+acknowledgement. A node whose Raft server has closed itself now stops answering at once, but exits only after 10 s.
+
+## Cost
+
+Bundles have to be made a second time, after `set-members`.
+
+## Tests
+
+`SoleVoterReplacementTest`.
