@@ -17,10 +17,8 @@ public interface NodeRuntime extends TaskThreads {
     /** See {@link RaftLog#startLog}. */
     ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
 
-    /** Stops a node whose state is wrong. A simulation, which shares its process with other nodes, gets the exception. */
-    default void haltNode(RuntimeException cause) {
-        throw cause;
-    }
+    /** Stops a node whose state is wrong. */
+    void haltNode(RuntimeException cause);
 
     /** Returns whether tasks that only load and compile classes are useful. */
     boolean shouldWarmUp();

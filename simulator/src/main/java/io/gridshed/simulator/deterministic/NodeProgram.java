@@ -119,6 +119,11 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     }
 
     @Override
+    public final void haltNode(RuntimeException cause) {
+        throw cause;
+    }
+
+    @Override
     public final boolean shouldWarmUp() {
         return false;
     }
