@@ -100,7 +100,7 @@ final class CenterRecovery {
         cells.forEach(cell -> raiseEpoch(cell.region()));
         cells.forEach(this::mergeDepartures);
         mergeRestrictions(allCells);
-        cells.stream().filter(Cell::isAhead).forEach(this::mergePolicies);
+        allCells.forEach(this::mergePolicies);
         appliedItems.forEach(this::resendProtections);
         cells.forEach(
                 cell -> center.getRestrictions().resendMissingRestrictions(cell.region(), cell.state(), nowMillis));
@@ -431,7 +431,10 @@ final class CenterRecovery {
     private void mergePolicies(Cell cell) {
         PolicyTable policies = center.getPolicies();
         for (SnapshotPart part : cell.parts()) {
+            // A revocation is final, and its early copy can reach a cell that is not ahead.
             if (part.hasProgram()
+                    && cell.isAhead()
+                    && cell.state().isDispatchEnabled()
                     && !policies.listPrograms().contains(part.getProgram().getProgram())) {
                 policies.defineProgram("", part.getProgram().getProgram());
             } else if (part.hasRevokedTokenId()

@@ -174,6 +174,24 @@ class SiteLossTest {
     }
 
     @Test
+    void recoversARevocationOfWhichACellHasOnlyTheEarlyCopy() {
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t-1"));
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis)
+                        .setRegistryChange(center.state
+                                .getMessages()
+                                .createEarlyCopy(
+                                        center.state.getOutbox().listUrgentItems("north", 0),
+                                        center.state.getCells().getFence("north"))));
+
+        center.restoreCenter(centerBackup);
+
+        assertThat(center.getCell("south").isTokenRevoked("t-1")).isTrue();
+    }
+
+    @Test
     void recoversTheEventsThatWereOverAtARebuild() {
         createEvent("E1", START_MILLIS);
         List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();

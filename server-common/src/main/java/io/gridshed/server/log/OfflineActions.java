@@ -6,9 +6,11 @@ import io.gridshed.replication.DurableFiles;
 import io.gridshed.server.auth.AuditRecorder;
 import io.gridshed.server.task.TaskRunner;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -34,6 +36,15 @@ public final class OfflineActions {
     public static void storeAction(Path nodeDirectory, String action, Map<String, String> arguments)
             throws IOException {
         Path directory = Files.createDirectories(nodeDirectory.resolve(DIRECTORY_NAME));
+        // The node must be able to delete the file, also if root runs this command.
+        UserPrincipal owner = Files.getOwner(nodeDirectory);
+        if (!Files.getOwner(directory).equals(owner)) {
+            try {
+                Files.setOwner(directory, owner);
+            } catch (FileSystemException e) {
+                LOG.warn("Cannot give directory={} to owner={}", directory, owner, e);
+            }
+        }
         var stored = new StoredAction(FORMAT_VERSION, "os:" + System.getProperty("user.name"), action, arguments);
         Path temporary = Files.write(directory.resolve("action.tmp"), Mappers.JSON.writeValueAsBytes(stored));
         DurableFiles.syncPath(temporary);
