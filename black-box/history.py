@@ -1,0 +1,158 @@
+"""A history that run_load.py has recorded. All its processes share one wall clock."""
+
+import csv
+import io
+import json
+import math
+from collections import Counter, defaultdict
+from datetime import datetime
+from operator import attrgetter
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+CLOCK_TOLERANCE_S = 0.3
+READING_INTERVAL_S = 10
+
+
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def get_site(entry: Json) -> str:
+    return str(entry["node_id"]).rsplit("-", 1)[0]
+
+
+def get_number(command: Json) -> tuple[int, int]:
+    return command["epoch"], command["index"]
+
+
+def is_curtailment(entry: Json) -> bool:
+    return bool(entry["command"]["action"] != "release")
+
+
+def get_send_time(entry: Json) -> float:
+    """Returns a lower bound of the time at which the node decided to send the command."""
+    return float(max(entry["command"].get("deliver_by_ms", 0) / 1000 - 10 - CLOCK_TOLERANCE_S, entry.get("request_sent_time", 0)))
+
+
+class Request:
+    """All attempts with one idempotency key."""
+
+    def __init__(self, attempts: list[Json]) -> None:
+        first = min(attempts, key=lambda attempt: float(attempt["sent_time"]))
+        self.attempts, self.start_time, self.site = attempts, first["sent_time"], get_site(first)
+        self.operation, self.path, self.body, self.key = first.get("operation"), first["path"], first["body"], first["key"]
+        self.accepted = [attempt for attempt in attempts if attempt["response"].get("outcome") in ("acknowledged", "pending")]
+        self.refused = [attempt for attempt in attempts if attempt["response"]["http_status"] in (400, 404, 409)]
+        self.is_refused = bool(self.refused) and not self.accepted
+        self.commit_time = min((attempt["time"] for attempt in self.accepted), default=math.inf)
+        self.acknowledgement_time = min(
+            (attempt["time"] for attempt in self.accepted if attempt["response"]["outcome"] == "acknowledged"), default=math.inf
+        )
+        self.effective_times: dict[str, float] = {}
+        for attempt in self.accepted:
+            for region in attempt["response"].get("effective_regions", []):
+                self.effective_times.setdefault(region, attempt["time"])
+        self.response = self.accepted[0]["response"] if self.accepted else {}
+        self.subject_id = (self.path.split("?")[0].split("/") + [""] * 2)[3]
+        self.rows = list(csv.DictReader(io.StringIO(self.body))) if isinstance(self.body, str) else []
+
+    def __repr__(self) -> str:
+        return (
+            f"<{self.operation} {self.site} {self.path} {json.dumps(self.body)[:170]} "
+            f"key={self.key[:8]} start={self.start_time:.2f} effective={self.effective_times}>"
+        )
+
+
+class History:
+    """The entries of history.jsonl, indexed by kind, device and request, and the verdicts on them."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.case_counts: Counter[str] = Counter()
+        self.violations: dict[str, list[tuple[Any, ...]]] = defaultdict(list)
+        self.entries: dict[str, list[Json]] = defaultdict(list)
+        self.commands: dict[str, list[Json]] = defaultdict(list)
+        self.device_entries: dict[str, list[Json]] = defaultdict(list)
+        self.finals: dict[str, list[Json]] = defaultdict(list)
+        attempts = defaultdict(list)
+        for line in (directory / "history.jsonl").read_text().splitlines():
+            entry = json.loads(line)
+            self.entries[entry["kind"]].append(entry)
+            if entry["kind"] == "final":
+                self.finals[entry["name"]].append(entry)
+            elif "device_id" in entry:
+                self.device_entries[entry["device_id"]].append(entry)
+                if entry["kind"] == "command":
+                    self.commands[entry["device_id"]].append(entry)
+            elif entry["kind"] == "operator" and entry["key"]:
+                attempts[entry["key"]].append(entry)
+        self.requests: dict[Any, list[Request]] = defaultdict(list)
+        for request in sorted(map(Request, attempts.values()), key=attrgetter("start_time")):
+            self.requests[request.operation].append(request)
+        self.curtailments = [entry for entry in self.entries["command"] if is_curtailment(entry)]
+        self.event_curtailments = defaultdict(list)
+        for entry in self.curtailments:
+            self.event_curtailments[entry["command"]["event_id"]].append(entry)
+        self.creates = {request.body["event_id"]: request for request in self.requests["create"]}
+        self.phase_times = {entry["phase"]: entry["time"] for entry in self.entries["note"] if "phase" in entry}
+        self.initial_rows = {row["device_id"]: row for row in self.requests["import"][0].rows}
+        self.final_devices = {entry["device_id"]: entry["value"] for entry in self.finals["device"]}
+        self.imports = defaultdict(list)
+        for request in self.requests["import"]:
+            for row in request.rows if not request.is_refused else []:
+                self.imports[row["device_id"]].append((request, row))
+
+    def check_case(self, name: str, is_satisfied: object, *details: Any) -> None:
+        self.case_counts[name] += 1
+        if not is_satisfied:
+            self.violations[name].append(details)
+
+    def list_responses(self, *operations: str) -> list[Json]:
+        return [
+            entry
+            for entry in self.entries["operator"]
+            if entry.get("operation") in operations and entry["response"]["http_status"] == 200
+        ]
+
+    def list_possible_values(self, device_id: str, column: str, start_time: float, end_time: float) -> set[str]:
+        """Returns the values that column can have at the center or in a region at some time between start_time and end_time."""
+        writes = [
+            (request, row[column]) for request, row in self.imports[device_id] if column in row and request.start_time < end_time
+        ]
+        return {
+            value
+            for request, value in writes
+            if not any(request.commit_time < other.start_time and other.acknowledgement_time < start_time for other, _ in writes)
+        }
+
+    def list_possible_regions(self, device_id: str, start_time: float, end_time: float) -> set[str | None]:
+        """Returns the regions that can own the device at some time between start_time and end_time."""
+        changes = [
+            (request, request.body.get("destination_region"))
+            for request in self.requests["move"] + self.requests["remove"]
+            if device_id in request.body["device_ids"] and not request.is_refused
+        ]
+        return {
+            region
+            for request, region in changes + [(request, row["region"]) for request, row in self.imports[device_id]]
+            if request.start_time < end_time
+            and not any(
+                request.commit_time < other.start_time and other.acknowledgement_time < start_time for other, _ in changes
+            )
+        }
+
+    def list_curtailed_periods(self, device_id: str) -> list[list[Any]]:
+        """Returns lists [event_id, start_time, end_time, region]."""
+        periods: list[list[Any]] = []
+        region = None
+        for entry in self.device_entries[device_id]:
+            if entry["kind"] == "applied" and entry["action"] != "release":
+                region = get_site(entry)
+            elif entry["kind"] == "curtailment_started":
+                periods.append([entry["event_id"], entry["time"], entry["time"], region])
+            elif entry["kind"] == "curtailment_ended":
+                periods[-1][2] = entry["time"]
+        return periods

@@ -1,0 +1,194 @@
+"""Idempotency, the audit log, tokens, the agreement of replicas, and availability."""
+
+import math
+import re
+from collections import Counter, defaultdict
+
+from history import History, Json, get_site
+
+SETTLING_S = 5
+
+
+def check_replicas(history: History) -> None:
+    for entry in history.finals["replicas"]:
+        responses = [response for response in entry["value"].values() if response["http_status"] in (200, 404)]
+        history.check_case("A region's nodes agree on a device", all(response == responses[0] for response in responses), entry)
+    for name in ("list_events", "list_exemptions", "list_local-actions"):
+        first_by_site: Json = {}
+        for entry in history.finals[name]:
+            if entry["value"] is not None:
+                items = [item for item in entry["value"] if "until" not in item]
+                first = first_by_site.setdefault(get_site(entry), items)
+                history.check_case(
+                    "A site's nodes agree on " + name,
+                    items == first,
+                    entry["node_id"],
+                    [(item, other) for item, other in zip(items, first) if item != other][:1],
+                )
+
+
+def check_requests(history: History) -> None:
+    audit_lists = [entry["value"] for entry in history.finals["list_audit"] if entry["value"]]
+    audit_counts = Counter(item.get("request_id") for item in (audit_lists or [[]])[0])
+    for items in audit_lists:
+        history.check_case(
+            "One audit log", [item["hash"] for item in items[: len(audit_lists[0])]] == [item["hash"] for item in audit_lists[0]]
+        )
+    for operation in (
+        "create",
+        "amend",
+        "cancel",
+        "cancel_all",
+        "exempt",
+        "unexempt",
+        "move",
+        "remove",
+        "rotate_key",
+        "revoke_token",
+    ):
+        for request in history.requests[operation]:
+            is_final = all(attempt["sent_time"] < refusal["time"] for refusal in request.refused for attempt in request.accepted)
+            history.check_case(
+                "A refusal is final" if request.site == "center" else "note: A refusal of a region is final",
+                is_final and (operation == "amend" or not (request.refused and request.accepted)),
+                request,
+                [
+                    (
+                        attempt["node_id"],
+                        attempt["sent_time"],
+                        attempt["time"],
+                        attempt["response"]["http_status"],
+                        attempt["response"].get("detail"),
+                    )
+                    for attempt in request.attempts
+                ],
+            )
+            history.check_case(
+                "One decision per key",
+                len({attempt["response"].get("exemption_id") for attempt in request.accepted}) <= 1
+                and all(attempt["response"]["http_status"] != 422 for attempt in request.attempts),
+                request,
+                [attempt["response"] for attempt in request.attempts],
+            )
+            for attempt in request.accepted:
+                lost = [
+                    region
+                    for region, time in request.effective_times.items()
+                    if time < attempt["sent_time"] and region not in attempt["response"]["effective_regions"]
+                ]
+                history.check_case("An effective region stays effective", not lost, request, attempt)
+            if "final" in history.phase_times:
+                last = request.attempts[-1]
+                if last["response"]["http_status"] == 0:  # A node may close a connection whose TLS handshake has waited 10 s.
+                    continue
+                history.check_case(
+                    "Delivery completes", last["response"]["http_status"] in (200, 400, 404, 409), request, last["response"]
+                )
+                if request.accepted or (
+                    request.refused and request.site == "center" and request.refused[0]["response"].get("outcome")
+                ):
+                    history.check_case(
+                        "One audit entry per request", audit_counts[request.key] == 1, request, audit_counts[request.key]
+                    )
+    revocations = {request.subject_id: request for request in history.requests["revoke_token"]}
+    for entry in history.entries["operator"]:
+        history.check_case("No status 500", entry["response"]["http_status"] != 500, entry)
+        if entry.get("operation") == "use_token" and entry["sent_time"] > revocations[entry["token_id"]].acknowledgement_time:
+            history.check_case(
+                "A revoked token is refused",
+                entry["response"]["http_status"] != 200,
+                revocations[entry["token_id"]],
+                entry["node_id"],
+                entry["sent_time"],
+            )
+    for entry in history.entries["snapshot"]:
+        history.check_case("No status 500", entry["http_status"] != 500, entry)
+    for entry in history.entries["crash"]:
+        history.check_case("No node exits or stays unready", False, entry)
+    history.case_counts["No node exits or stays unready"] += len(history.entries["ready"])
+    for log_file in history.directory.glob("*.log"):
+        for line in set(
+            re.sub(r"\d+", "N", line[24:200]) for line in log_file.read_text(errors="replace").splitlines() if " ERROR " in line
+        ):
+            history.check_case("note: error in a node's log", False, log_file.name, line)
+
+
+def check_availability(history: History) -> None:
+    """Checks requests that began at least SETTLING_S after the last fault of a minority, while no whole site was faulty."""
+    periods = []
+    for fault in history.entries["fault"]:
+        if "duration_s" in fault:
+            end_time = min(
+                (
+                    entry["time"]
+                    for entry in history.entries["ready"]
+                    if entry["site"] == fault["site"] and entry["time"] > fault["time"]
+                ),
+                default=math.inf,
+            )
+            periods.append((fault["time"], end_time, fault))
+    for entry in history.entries["operator"]:
+        response, start_time = entry["response"], entry["sent_time"]
+        faults = [
+            fault
+            for start, end, fault in periods
+            if start < entry["time"]
+            and start_time < end + SETTLING_S
+            and (get_site(entry) == "center" or fault["site"] == get_site(entry))
+        ]
+        if (
+            entry.get("operation") not in ("create", "amend", "cancel", "exempt", "read_event", "read_device")
+            or start_time > history.phase_times.get("replay", math.inf)
+            or any(
+                fault["action"] in ("cut_site", "kill_site", "pause_site", "lose_packets")
+                or start_time < fault["time"] + SETTLING_S
+                or entry["node_id"] in fault["node_ids"]
+                or (fault["action"] in ("cut_pair", "old_disk") and fault["site"] == get_site(entry))
+                for fault in faults
+            )
+        ):
+            continue
+        is_served = (
+            response["http_status"] not in (0, 202, 503, 504)
+            and not response.get("unreachable_regions")
+            and not (entry["operation"] == "create" and response.get("refused_regions"))
+        )
+        history.check_case(
+            "note: A site serves with a faulty minority",
+            is_served or not faults,
+            entry["node_id"],
+            entry["operation"],
+            start_time,
+            entry["time"],
+            {
+                key: value
+                for key, value in response.items()
+                if key in ("http_status", "detail", "unreachable_regions", "refused_regions")
+            },
+            [
+                (fault["time"], fault["action"], fault["duration_s"], fault["node_ids"], fault["leader_id"], fault["rules"])
+                for fault in faults
+            ],
+        )
+    for kind, max_gap_s in (("command", 8), ("stored", 30)):
+        times = defaultdict(list)
+        for entry in history.entries[kind]:
+            times[get_site(entry)].append(entry["time"])
+        for site, values in times.items():
+            for start_time, end_time in zip(values, values[1:]):
+                if end_time - start_time > 1:
+                    faults = [
+                        fault
+                        for start, end, fault in periods
+                        if fault["site"] == site and start < end_time and start_time < end + SETTLING_S
+                    ]
+                    history.check_case(
+                        "A region with a connected majority answers devices",
+                        end_time - start_time < max_gap_s
+                        or any(fault["action"] in ("kill_site", "pause_site", "lose_packets") for fault in faults),
+                        kind,
+                        site,
+                        start_time,
+                        end_time - start_time,
+                        faults,
+                    )
