@@ -22,7 +22,6 @@ CORES_PER_JOB = 2
 TIMEOUT_S = 420
 # Some bugs are races, which one attempt can miss.
 MAX_ATTEMPT_COUNT = 3
-ROOT_ONLY_SCRIPT = "mqtt_false_cancel_violations.py"
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -76,9 +75,6 @@ def main() -> int:
     # A background job ignores SIGINT, and the scripts' child processes would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     scripts = arguments.scripts or [path for path in sorted(SCRIPT_DIRECTORY.glob("*/*.py")) if os.access(path, os.X_OK)]
-    if os.geteuid() != 0:
-        print(f"Skipping {ROOT_ONLY_SCRIPT}, whose packet capture needs root")
-        scripts = [script for script in scripts if script.name != ROOT_ONLY_SCRIPT]
     launcher = arguments.launcher.resolve()
     base_ports: queue.Queue[int] = queue.Queue()
     for job_index in range(arguments.job_count):

@@ -1,5 +1,8 @@
 package io.gridshed.simulator.fleet.mqtt;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
@@ -21,10 +24,12 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Opens the MQTT connections of one process, on its own I/O threads. Thread-safe. */
@@ -34,6 +39,7 @@ public final class MqttConnector implements Closeable {
 
     private final EventLoopGroup threads;
     private final SslContext tlsContext;
+    private final Map<EventExecutor, SocketDrainTracker> drainTrackers;
 
     /** @param authorityFile the certificate of the only CA that devices trust, in PEM */
     public MqttConnector(Path authorityFile, int deviceCount) throws IOException {
@@ -48,6 +54,7 @@ public final class MqttConnector implements Closeable {
                 Math.ceilDiv(deviceCount, CONNECTIONS_PER_THREAD),
                 new DefaultThreadFactory("fleet-mqtt", /* daemon= */ true),
                 NioIoHandler.newFactory());
+        drainTrackers = Maps.toMap(threads, SocketDrainTracker::startTracking);
     }
 
     /** Offers X25519 alone, as a small device does. Netty's default adds ML-KEM, which few brokers accept. */
@@ -69,12 +76,14 @@ public final class MqttConnector implements Closeable {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        SocketDrainTracker drainTracker = requireNonNull(drainTrackers.get(channel.eventLoop()));
                         channel.pipeline()
                                 .addLast(
+                                        drainTracker,
                                         tlsContext.newHandler(channel.alloc(), node.host(), node.mqttPort()),
                                         new MqttDecoder(2 * MqttBinding.MAX_PAYLOAD_LENGTH),
                                         MqttEncoder.INSTANCE,
-                                        new SessionHandler(credentials, topicFilter, listener));
+                                        new SessionHandler(credentials, topicFilter, listener, drainTracker));
                     }
                 })
                 .connect(node.host(), node.mqttPort())

@@ -14,7 +14,8 @@ public final class MqttSession {
     public interface Listener {
         void onSubscribed();
 
-        void onPublication(Publication publication);
+        /** @param earliestArrivalMicros the reference time before which {@code publication} was not in the socket */
+        void onPublication(Publication publication, long earliestArrivalMicros);
 
         /** The connection has ended or failed, for any reason. */
         void onClosed();

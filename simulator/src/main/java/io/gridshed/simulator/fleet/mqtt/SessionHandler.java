@@ -25,11 +25,17 @@ final class SessionHandler extends SimpleChannelInboundHandler<MqttMessage> {
     private final DeviceCredentials credentials;
     private final String topicFilter;
     private final MqttSession.Listener listener;
+    private final SocketDrainTracker drainTracker;
 
-    SessionHandler(DeviceCredentials credentials, String topicFilter, MqttSession.Listener listener) {
+    SessionHandler(
+            DeviceCredentials credentials,
+            String topicFilter,
+            MqttSession.Listener listener,
+            SocketDrainTracker drainTracker) {
         this.credentials = credentials;
         this.topicFilter = topicFilter;
         this.listener = listener;
+        this.drainTracker = drainTracker;
     }
 
     @Override
@@ -58,7 +64,8 @@ final class SessionHandler extends SimpleChannelInboundHandler<MqttMessage> {
             when ack.payload().reasonCodes().equals(List.of(MqttQoS.AT_MOST_ONCE.value())) -> listener.onSubscribed();
             case MqttPublishMessage publish ->
                 listener.onPublication(
-                        new Publication(publish.variableHeader().topicName(), ByteBufUtil.getBytes(publish.payload())));
+                        new Publication(publish.variableHeader().topicName(), ByteBufUtil.getBytes(publish.payload())),
+                        drainTracker.getDrainedMicros());
             default -> closeConnection(context, message);
         }
     }

@@ -40,7 +40,7 @@ final class DeviceRecorder {
     }
 
     void logEvent(DeviceLogKind kind) {
-        addRow(kind, null, 0);
+        addRow(kind, null);
     }
 
     /** Returns whether a sync reply with {@code state} may be left out of the history. */
@@ -57,8 +57,15 @@ final class DeviceRecorder {
                                         : state);
     }
 
-    void logTransmitted(DesiredState state, long requestSentMicros) {
-        addRow(DeviceLogKind.TRANSMITTED, internState(state).command(), requestSentMicros);
+    /** @param inputLagMicros how long the message may have waited for another thread before it reached the event loop */
+    void logTransmitted(DesiredState state, long requestSentMicros, long inputLagMicros) {
+        log.deviceLog.addRow(new DeviceLogRow(
+                loop.getNowMicros(),
+                deviceId,
+                DeviceLogKind.TRANSMITTED,
+                internState(state).command(),
+                requestSentMicros,
+                Math.max(loop.getLagMicros(), inputLagMicros)));
     }
 
     /** Returns whether the device did not hold a curtailment of the same event before. */
@@ -75,7 +82,7 @@ final class DeviceRecorder {
         if (token.sequenceNumber()
                 .isNewerThan(
                         applied == null ? SequenceNumber.ZERO : applied.state().sequenceNumber())) {
-            addRow(DeviceLogKind.TRANSMITTED, log.states.createTokenState(token).command(), 0);
+            addRow(DeviceLogKind.TRANSMITTED, log.states.createTokenState(token).command());
         }
     }
 
@@ -106,7 +113,7 @@ final class DeviceRecorder {
             confirmed = command;
             confirmedMicros = loop.getNowMicros();
             isAppliedConfirmed = applied != null && applied.command().equals(command);
-            addRow(DeviceLogKind.CONFIRMED, command, 0);
+            addRow(DeviceLogKind.CONFIRMED, command);
         }
     }
 
@@ -115,13 +122,13 @@ final class DeviceRecorder {
         if (runningCurtailment == null || !runningCurtailment.eventId().equals(state.eventId())) {
             logCurtailmentEnded();
             runningCurtailment = internState(state).command();
-            addRow(DeviceLogKind.CURTAILMENT_STARTED, runningCurtailment, 0);
+            addRow(DeviceLogKind.CURTAILMENT_STARTED, runningCurtailment);
         }
     }
 
     void logCurtailmentEnded() {
         if (runningCurtailment != null) {
-            addRow(DeviceLogKind.CURTAILMENT_ENDED, runningCurtailment, 0);
+            addRow(DeviceLogKind.CURTAILMENT_ENDED, runningCurtailment);
             runningCurtailment = null;
         }
     }
@@ -184,7 +191,7 @@ final class DeviceRecorder {
         applied = state;
         isAppliedConfirmed = false;
         requiresNewSession = state.command().isToken();
-        addRow(DeviceLogKind.APPLIED, state.command(), 0);
+        addRow(DeviceLogKind.APPLIED, state.command());
         log.stateListener.accept(deviceId, state.state());
     }
 
@@ -196,8 +203,8 @@ final class DeviceRecorder {
                 : log.states.internState(state);
     }
 
-    private void addRow(DeviceLogKind kind, @Nullable LoggedCommand command, long requestSentMicros) {
-        log.deviceLog.addRow(
-                new DeviceLogRow(loop.getNowMicros(), deviceId, kind, command, requestSentMicros, loop.getLagMicros()));
+    private void addRow(DeviceLogKind kind, @Nullable LoggedCommand command) {
+        log.deviceLog.addRow(new DeviceLogRow(
+                loop.getNowMicros(), deviceId, kind, command, /* requestSentMicros= */ 0, loop.getLagMicros()));
     }
 }

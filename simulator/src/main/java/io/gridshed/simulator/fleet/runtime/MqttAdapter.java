@@ -90,13 +90,14 @@ final class MqttAdapter implements MqttClient {
         }
 
         @Override
-        public void onPublication(Publication publication) {
+        public void onPublication(Publication publication, long earliestArrivalMicros) {
             loop.submitAction(() -> {
+                long inputLagMicros = loop.getNowMicros() - earliestArrivalMicros;
                 Downlink message = transport.decodePublication(publication);
                 if (message instanceof Downlink.Push push) {
-                    device.recorder.logTransmitted(push.command().state(), 0);
+                    device.recorder.logTransmitted(push.command().state(), 0, inputLagMicros);
                 } else if (message instanceof Downlink.SyncResponse response) {
-                    device.logReply(response.reply(), transport.findRequestSentMillis(response));
+                    device.logReply(response.reply(), transport.findRequestSentMillis(response), inputLagMicros);
                 }
                 if (message != null) {
                     deliverToDevice(() -> transport.receiveMessage(message, device.getDeviceMillis()));

@@ -98,9 +98,9 @@ final class SimulatedDevice extends DeviceHardware {
         }
         FromNode message = agent.decodeDatagram(array, 0, length);
         if (message instanceof FromNode.Push push) {
-            recorder.logTransmitted(push.command().state(), 0);
+            recorder.logTransmitted(push.command().state(), 0, /* inputLagMicros= */ 0);
         } else if (message instanceof FromNode.SyncResponse response) {
-            logReply(response.reply(), agent.findRequestSentMillis(response));
+            logReply(response.reply(), agent.findRequestSentMillis(response), /* inputLagMicros= */ 0);
         } else if (message != null && message.releaseToken() != null) {
             recorder.logTokenTransmitted(message.releaseToken());
         }
@@ -108,12 +108,13 @@ final class SimulatedDevice extends DeviceHardware {
     }
 
     /** @param requestSentMillis device time, or {@link DeviceAgent#NOT_OUTSTANDING} */
-    void logReply(SyncReply reply, long requestSentMillis) {
+    void logReply(SyncReply reply, long requestSentMillis, long inputLagMicros) {
         if (reply instanceof SyncReply.Current current
                 && !recorder.isRepeatedReply(current.command().state())) {
             recorder.logTransmitted(
                     current.command().state(),
-                    requestSentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(requestSentMillis));
+                    requestSentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(requestSentMillis),
+                    inputLagMicros);
         }
     }
 
