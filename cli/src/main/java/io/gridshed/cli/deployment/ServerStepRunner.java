@@ -53,7 +53,7 @@ public final class ServerStepRunner {
             nodeIdsBySavedName.put(saveAs, nodeIds);
         }
         switch (step) {
-            case ServerStep.OnServers onServers -> runOnServers(onServers, nodeIds);
+            case ServerStep.OnServers onServers -> runOnServers(onServers, nodeIds, startedCallback);
             case ServerStep.OnLinks onLinks ->
                 runOnLinks(
                         onLinks, new Links(nodeIds, selectNodeIds(onLinks.to()), onLinks.direction()), startedCallback);
@@ -62,7 +62,7 @@ public final class ServerStepRunner {
 
     private record Links(List<String> sourceIds, List<String> destinationIds, ServerStep.Direction direction) {}
 
-    private void runOnServers(ServerStep.OnServers step, List<String> nodeIds)
+    private void runOnServers(ServerStep.OnServers step, List<String> nodeIds, Runnable startedCallback)
             throws IOException, InterruptedException {
         long startedMicros = ReferenceClock.getMicros();
         switch (step) {
@@ -86,12 +86,31 @@ public final class ServerStepRunner {
                         nodeIds,
                         List.of(),
                         EnumNames.formatConstant(restart.disk()));
+                startedCallback.run();
+                recordReadiness(nodeIds);
             }
             case ServerStep.StepClock(var _, double offsetSeconds) -> {
                 nodeIds.forEach(id -> cluster.getClocks().stepClock(id, Math.round(offsetSeconds * 1000)));
                 recordFault(startedMicros, ServerStep.STEP_CLOCK, nodeIds, List.of(), Double.toString(offsetSeconds));
             }
         }
+    }
+
+    /** Lets the checkers demand progress from the time at which each restarted node is ready. */
+    private void recordReadiness(List<String> nodeIds) {
+        List<String> startingNodeIds = new ArrayList<>(nodeIds);
+        Polling.waitUntil(Duration.ofSeconds(ServerStep.Restart.MAX_STARTUP_SECONDS), () -> {
+            long polledMicros = ReferenceClock.getMicros();
+            List<String> readyNodeIds = monitor.getNodes(startingNodeIds).values().stream()
+                    .filter(NodeInfo::isReady)
+                    .map(NodeInfo::nodeId)
+                    .toList();
+            if (!readyNodeIds.isEmpty()) {
+                recordFault(polledMicros, ServerFaultRecord.SERVER_READY, readyNodeIds, List.of(), null);
+                startingNodeIds.removeAll(readyNodeIds);
+            }
+            return startingNodeIds.isEmpty();
+        });
     }
 
     private void runOnLinks(ServerStep.OnLinks step, Links links, Runnable startedCallback)

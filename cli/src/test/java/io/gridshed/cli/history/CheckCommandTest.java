@@ -100,7 +100,7 @@ class CheckCommandTest {
                 var devices = history.createDeviceTable()) {
             history.appendRecord(
                     HistoryFile.RUN,
-                    new RunRecord(RunRecord.FORMAT_VERSION, "test", 1, 2, 0, 10, 60, shardCount, promises));
+                    new RunRecord(RunRecord.FORMAT_VERSION, "test", 1, 2, 0, 10, 60, shardCount, promises, List.of()));
             for (int device = 0; device < 2; device++) {
                 devices.addRow(new DeviceRow("d" + device, "north", "f1", "thermostat", false, false));
                 try (var log = history.createTable(HistoryTables.DEVICE_LOG, device)) {

@@ -3,11 +3,12 @@ package io.gridshed.simulator.check;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
+import java.util.List;
 
 /**
  * P4: once a cancel is acknowledged for a region, no reply to a later request and no later push carries the event's
- * curtailment, no device applies one after the delivery window, and every reachable device that holds one is sent a
- * newer state.
+ * curtailment, no device applies one after the delivery window, and every reachable device that holds one applies a
+ * newer state within {@link RunFacts#RELEASE_TIMEOUT_MICROS}.
  */
 final class CancelDeliveryChecker extends PromiseChecker {
     private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
@@ -25,6 +26,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
 
     @Override
     void checkDeviceRow(int device, DeviceLogRow row) {
+        checkRelease(device, row.timeMicros() - row.lagMicros());
         LoggedCommand command = row.command();
         switch (row.kind()) {
             case TRANSMITTED -> {
@@ -40,7 +42,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
                     checkTimeliness(device, row, command, DELIVERY_WINDOW_MICROS + RunFacts.TRANSIT_MICROS);
                 }
             }
-            case LINK_DOWN, REBOOTED -> checkRelease(device, row.timeMicros());
+
             case LINK_UP -> hasNewerInTransit[device] = false;
             default -> {}
         }
@@ -87,17 +89,22 @@ final class CancelDeliveryChecker extends PromiseChecker {
     private void checkRelease(int device, long nowMicros) {
         DeviceStates states = facts.deviceStates;
         EventFacts event = states.curtailmentEvent[device];
-        if (event == null || !states.holdsCurtailment[device] || isReported[device]) {
+        if (event == null
+                || !states.holdsCurtailment[device]
+                || isReported[device]
+                || nowMicros - RunFacts.RELEASE_TIMEOUT_MICROS < event.cancelSentMicros) {
             return;
         }
-        long cancelMicros = event.getCancelAcknowledgedMicros(facts.devices.getRegions(device));
-        if (facts.hasMadeContact(device, cancelMicros, nowMicros)) {
-            isReported[device] = true;
-            checkCase(
-                    hasNewerInTransit[device],
-                    () ->
-                            "device_id=%s was online until time_us=%d, but was sent nothing after the cancel of event_id=%s"
-                                    .formatted(facts.devices.getDeviceId(device), nowMicros, event.eventId));
-        }
+        List<String> regions = facts.findReleasingRegions(device, nowMicros);
+        long deadlineMicros = facts.findReleaseDeadline(regions, device, event.getCancelAcknowledgedMicros(regions));
+        isReported[device] = nowMicros >= deadlineMicros;
+        checkCase(
+                !isReported[device],
+                () -> "device_id=%s was online for 60 s until time_us=%d, but %s after the cancel of event_id=%s"
+                        .formatted(
+                                facts.devices.getDeviceId(device),
+                                deadlineMicros,
+                                hasNewerInTransit[device] ? "applied no release" : "was sent nothing",
+                                event.eventId));
     }
 }

@@ -2,12 +2,14 @@ package io.gridshed.simulator.check;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.simulator.history.HistorySource;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.OperatorRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,15 +19,28 @@ final class DeviceFacts {
      * Shared by all devices with equal attributes.
      *
      * @param regions the device's first region, and every region to which it may have been moved
-     * @param firstMoveMicros when its first move was sent, or {@link RunFacts#NEVER}
+     * @param moves the requests that may have moved it, in the order in which they were first sent
      */
     record Attributes(
-            List<String> regions, long firstMoveMicros, String feeder, boolean isExempt, boolean isOptedOut) {}
+            List<String> regions,
+            List<Move> moves,
+            String feeder,
+            String substation,
+            boolean isExempt,
+            boolean isOptedOut) {
+        /** Returns when the first move was sent, or {@link RunFacts#NEVER}. */
+        long getFirstMoveMicros() {
+            return moves.isEmpty() ? RunFacts.NEVER : moves.getFirst().sentMicros();
+        }
+    }
+
+    /** @param acknowledgedMicros {@link RunFacts#NEVER} if no attempt was acknowledged */
+    record Move(String destination, long sentMicros, long acknowledgedMicros) {}
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<Attributes> attributes = new ArrayList<>();
 
-    DeviceFacts(HistorySource source, List<OperatorRecord> attempts) {
+    DeviceFacts(HistorySource source, ListMultimap<String, OperatorRecord> attemptsByRequestId) {
         Interner<Attributes> interner = Interners.newStrongInterner();
         source.forEachRow(
                 HistoryTables.DEVICES,
@@ -33,18 +48,29 @@ final class DeviceFacts {
                         row.deviceId(),
                         interner.intern(new Attributes(
                                 List.of(row.region()),
-                                RunFacts.NEVER,
+                                List.of(),
                                 row.feeder(),
+                                row.substation(),
                                 row.isExempt(),
                                 row.isOptedOut()))));
         if (attributes.isEmpty()) {
             throw new InvalidInputException("devices.csv is missing or has no rows");
         }
-        for (OperatorRecord attempt : attempts) {
+        for (Collection<OperatorRecord> request : attemptsByRequestId.asMap().values()) {
+            OperatorRecord attempt = request.iterator().next();
             String destination = attempt.destinationRegion();
-            if (destination == null || attempt.outcome() == OperatorRecord.Outcome.REFUSED) {
+            if (destination == null
+                    || request.stream().allMatch(other -> other.outcome() == OperatorRecord.Outcome.REFUSED)) {
                 continue;
             }
+            var move = new Move(
+                    destination,
+                    attempt.sentMicros(),
+                    request.stream()
+                            .filter(other -> other.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED)
+                            .mapToLong(OperatorRecord::receivedMicros)
+                            .min()
+                            .orElse(RunFacts.NEVER));
             for (String deviceId : attempt.deviceIds()) {
                 int device = getIndex(deviceId);
                 Attributes old = attributes.get(device);
@@ -55,8 +81,10 @@ final class DeviceFacts {
                         device,
                         interner.intern(new Attributes(
                                 regions,
-                                Math.min(old.firstMoveMicros(), attempt.sentMicros()),
+                                Stream.concat(old.moves().stream(), Stream.of(move))
+                                        .toList(),
                                 old.feeder(),
+                                old.substation(),
                                 old.isExempt(),
                                 old.isOptedOut())));
             }
@@ -89,6 +117,27 @@ final class DeviceFacts {
 
     Attributes getAttributes(int device) {
         return attributes.get(device);
+    }
+
+    /** Returns the regions that may have owned the device at some time in the closed period. */
+    List<String> findOwners(int device, long fromMicros, long toMicros) {
+        Attributes current = attributes.get(device);
+        if (current.moves().isEmpty()) {
+            return current.regions();
+        }
+        long lastSentMicros = current.moves().stream()
+                .filter(move -> move.acknowledgedMicros() < fromMicros)
+                .mapToLong(Move::sentMicros)
+                .max()
+                .orElse(0);
+        return Stream.concat(
+                        current.regions().stream().limit(lastSentMicros == 0 ? 1 : 0),
+                        current.moves().stream()
+                                .filter(move ->
+                                        move.sentMicros() <= toMicros && move.acknowledgedMicros() >= lastSentMicros)
+                                .map(Move::destination))
+                .distinct()
+                .toList();
     }
 
     List<String> getRegions(int device) {

@@ -19,6 +19,9 @@ final class DeviceStates {
     /** The expiry of the newest applied curtailment, or 0. A release does not extend it. */
     final long[] expiresAtMicros;
 
+    /** When the device applied its newest curtailment, or 0 if it has rebooted since. */
+    final long[] curtailmentAppliedMicros;
+
     final boolean[] isCurtailing;
 
     /** Since when the device has been running with its link up, or {@link RunFacts#NEVER} while it is not. */
@@ -32,6 +35,7 @@ final class DeviceStates {
         holdsCurtailment = new boolean[deviceCount];
         curtailmentEvent = new EventFacts[deviceCount];
         expiresAtMicros = new long[deviceCount];
+        curtailmentAppliedMicros = new long[deviceCount];
         isCurtailing = new boolean[deviceCount];
         onlineSinceMicros = new long[deviceCount];
         lastRowMicros = new long[deviceCount];
@@ -54,6 +58,7 @@ final class DeviceStates {
             case CURTAILMENT_ENDED -> isCurtailing[device] = false;
             case REBOOTED -> {
                 // The log does not say how long a reboot takes, so the device is offline until it shows otherwise.
+                curtailmentAppliedMicros[device] = 0;
                 isCurtailing[device] = false;
                 onlineSinceMicros[device] = RunFacts.NEVER;
             }
@@ -77,6 +82,7 @@ final class DeviceStates {
         if (command.isCurtailment()) {
             curtailmentEvent[device] = facts.findEvent(command.eventId());
             expiresAtMicros[device] = command.expiresAtMicros();
+            curtailmentAppliedMicros[device] = row.timeMicros();
         }
     }
 }

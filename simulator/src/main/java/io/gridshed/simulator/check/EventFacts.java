@@ -31,7 +31,7 @@ final class EventFacts {
     long earliestEndMicros = RunFacts.NEVER;
 
     /** The latest hard end that the event may ever have had. */
-    long latestHardEndMicros = Long.MIN_VALUE;
+    private long latestHardEndMicros = Long.MIN_VALUE;
 
     @Nullable
     String scopeRegion;
@@ -39,10 +39,18 @@ final class EventFacts {
     @Nullable
     String scopeFeeder;
 
+    @Nullable
+    String scopeSubstation;
+
     /** All regions of the event, or none if no acknowledged submit or cancel has named them. */
     private final Set<String> eventRegions = new HashSet<>();
 
     private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
+
+    /** The attempts of each request that names an end and was not refused. */
+    private final List<List<OperatorRecord>> endRequests = new ArrayList<>();
+
+    private long maxRestoreWindowMicros;
 
     EventFacts(String eventId) {
         this.eventId = eventId;
@@ -55,6 +63,9 @@ final class EventFacts {
         if (isRefused) {
             hasRefusedSubmit |= attempt.action().equals(OperatorRecord.SUBMIT_EVENT);
             return;
+        }
+        if (attempt.requestedEndMicros() != null && attempt.equals(request.getFirst())) {
+            endRequests.add(request);
         }
         switch (attempt.action()) {
             case OperatorRecord.SUBMIT_EVENT -> {
@@ -88,6 +99,31 @@ final class EventFacts {
                 .orElse(RunFacts.NEVER);
     }
 
+    /** Returns the latest hard end that {@code regions} may know from {@code timeMicros} on. */
+    long findHardEndMicros(List<String> regions, long timeMicros) {
+        if (endRequests.size() < 2 || latestHardEndMicros == RunFacts.NEVER) {
+            return latestHardEndMicros;
+        }
+        long lastSentMicros = endRequests.stream()
+                .filter(request -> request.stream()
+                        .anyMatch(attempt -> attempt.receivedMicros() < timeMicros
+                                && regions.stream().allMatch(region -> RunFacts.isEffectiveIn(attempt, region))))
+                .mapToLong(request -> request.getFirst().sentMicros())
+                .max()
+                .orElse(0);
+        return lastSentMicros == 0
+                ? latestHardEndMicros
+                : endRequests.stream()
+                        .filter(request -> request.stream()
+                                .noneMatch(attempt ->
+                                        RunFacts.isCommitted(attempt) && attempt.receivedMicros() < lastSentMicros))
+                        .mapToLong(request ->
+                                resolveTime(request.getFirst().requestedEndMicros()) + maxRestoreWindowMicros)
+                        .map(micros -> Math.min(micros, latestHardEndMicros))
+                        .max()
+                        .orElseThrow();
+    }
+
     /** Returns until when the event is certain to be running. */
     long getRunningUntilMicros() {
         return Math.min(earliestEndMicros, cancelSentMicros);
@@ -100,6 +136,7 @@ final class EventFacts {
         if (scope != null) {
             scopeRegion = scope.path("region").textValue();
             scopeFeeder = scope.path("feeder").textValue();
+            scopeSubstation = scope.path("substation").textValue();
         }
     }
 
@@ -121,6 +158,7 @@ final class EventFacts {
         Long endMicros = attempt.requestedEndMicros() == null ? attempt.endMicros() : attempt.requestedEndMicros();
         Long windowSeconds = attempt.restoreWindowSeconds();
         if (endMicros != null && windowSeconds != null) {
+            maxRestoreWindowMicros = Math.max(maxRestoreWindowMicros, windowSeconds * RunFacts.MICROS_PER_SECOND);
             latestHardEndMicros = Math.max(latestHardEndMicros, endMicros + windowSeconds * RunFacts.MICROS_PER_SECOND);
         }
     }

@@ -7,7 +7,7 @@ import io.gridshed.simulator.history.OperatorRecord;
 import java.util.Arrays;
 
 /**
- * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none, and if it is reachable and holds one, it is sent a release. A device that opts
+ * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none, and if it is reachable and holds one, it applies a release in time. A device that opts
  * out locally stops curtailing at once, and applies and starts none until it opts in.
  */
 final class ExemptionChecker extends PromiseChecker {
@@ -19,11 +19,14 @@ final class ExemptionChecker extends PromiseChecker {
     /** Whether a release newer than the applied command has entered the device's link. */
     private final boolean[] hasReleaseInTransit;
 
+    private final boolean[] isReported;
+
     ExemptionChecker(RunFacts facts) {
         super(Promise.P6, facts);
         exemptSinceMicros = new long[facts.devices.getCount()];
         optedOutSinceMicros = new long[facts.devices.getCount()];
         hasReleaseInTransit = new boolean[facts.devices.getCount()];
+        isReported = new boolean[facts.devices.getCount()];
         Arrays.fill(optedOutSinceMicros, RunFacts.NEVER);
         Arrays.setAll(exemptSinceMicros, device -> {
             DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
@@ -48,6 +51,7 @@ final class ExemptionChecker extends PromiseChecker {
     @Override
     void checkDeviceRow(int device, DeviceLogRow row) {
         checkStopped(device, row.timeMicros() - row.lagMicros());
+        checkReleased(device, row.timeMicros() - row.lagMicros());
         LoggedCommand command = row.command();
         boolean isCurtailment = command != null && command.isCurtailment();
         switch (row.kind()) {
@@ -62,7 +66,7 @@ final class ExemptionChecker extends PromiseChecker {
                 hasReleaseInTransit[device] = false;
                 checkExempt(device, row, isCurtailment, 0);
             }
-            case LINK_DOWN, REBOOTED -> checkReleased(device, row.timeMicros());
+
             default -> {}
         }
         boolean isObeyed = row.kind() == DeviceLogKind.CURTAILMENT_STARTED
@@ -97,13 +101,21 @@ final class ExemptionChecker extends PromiseChecker {
     }
 
     private void checkReleased(int device, long nowMicros) {
-        if (facts.deviceStates.holdsCurtailment[device]
-                && facts.hasMadeContact(device, exemptSinceMicros[device], nowMicros)) {
-            checkCase(
-                    hasReleaseInTransit[device],
-                    () -> "device_id=%s was online until time_us=%d, but was sent no release after its exemption"
-                            .formatted(facts.devices.getDeviceId(device), nowMicros));
+        if (!facts.deviceStates.holdsCurtailment[device]
+                || isReported[device]
+                || nowMicros - RunFacts.RELEASE_TIMEOUT_MICROS < exemptSinceMicros[device]) {
+            return;
         }
+        long deadlineMicros = facts.findReleaseDeadline(
+                facts.findReleasingRegions(device, nowMicros), device, exemptSinceMicros[device]);
+        isReported[device] = nowMicros >= deadlineMicros;
+        checkCase(
+                !isReported[device],
+                () -> "device_id=%s was online for 60 s until time_us=%d, but %s no release after its exemption"
+                        .formatted(
+                                facts.devices.getDeviceId(device),
+                                deadlineMicros,
+                                hasReleaseInTransit[device] ? "applied" : "was sent"));
     }
 
     private void checkStopped(int device, long nowMicros) {

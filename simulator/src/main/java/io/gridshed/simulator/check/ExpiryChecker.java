@@ -36,7 +36,11 @@ final class ExpiryChecker extends PromiseChecker {
         }
         if (row.kind() == DeviceLogKind.TRANSMITTED && command != null && command.isCurtailment()) {
             EventFacts event = facts.findEvent(command.eventId());
-            long hardEndMicros = event == null || !event.mayBeAccepted() ? RunFacts.NEVER : event.latestHardEndMicros;
+            long earliestSendMicros =
+                    Math.max(row.requestSentMicros(), row.timeMicros() - RunFacts.TRANSIT_MICROS - row.lagMicros());
+            long hardEndMicros = event == null || !event.mayBeAccepted()
+                    ? RunFacts.NEVER
+                    : event.findHardEndMicros(facts.devices.getRegions(device), earliestSendMicros);
             long limitMicros =
                     Math.min(hardEndMicros, row.timeMicros() + MAX_LEASE_MICROS + RunFacts.SERVER_SKEW_MICROS);
             checkCase(

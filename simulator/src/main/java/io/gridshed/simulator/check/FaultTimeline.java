@@ -6,9 +6,11 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.history.RunRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import io.gridshed.simulator.history.ServerFaultRecord.Server;
 import java.util.HashMap;
@@ -16,14 +18,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * When each region was cut off from the center, and when it may have been unable to serve. Both err on the side of
  * demanding less: a cut counts only while it is certain, and an outage whenever it is possible.
  */
 final class FaultTimeline {
-    /** How long a region may take to elect a leader or to catch a node up after a change. */
-    static final long RECOVERY_MICROS = 30 * RunFacts.MICROS_PER_SECOND;
+    /** How long the regions may take to reconnect and to send what is queued, after a partition or an outage. */
+    private static final long RECONNECTION_MICROS = 30 * RunFacts.MICROS_PER_SECOND;
+
+    private static final long STARTUP_MICROS = ServerStep.Restart.MAX_STARTUP_SECONDS * RunFacts.MICROS_PER_SECOND;
 
     private record Link(Server source, Server destination) {}
 
@@ -33,17 +38,35 @@ final class FaultTimeline {
     private final RangeSet<Long> partitionPeriods = TreeRangeSet.create();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Server> stoppedServers = new HashSet<>();
-    private final Set<Server> skewedServers = new HashSet<>();
+    private final SetMultimap<String, Server> votersBySite = HashMultimap.create();
+    private final Set<String> rebuiltSites = new HashSet<>();
+    private final boolean isNodeListComplete;
 
-    /** A restarted node needs both other voters of three to catch up, so it stays out while another is impaired. */
-    private final Set<Server> catchingUpServers = new HashSet<>();
+    /** From when each restarted node serves, or {@link RunFacts#NEVER} while the restart rule keeps it waiting. */
+    private final Map<Server, Long> readyMicrosByServer = new HashMap<>();
 
-    FaultTimeline(List<ServerFaultRecord> records) {
+    /** @param nodes if empty, the nodes that {@code records} name are taken for the voters */
+    FaultTimeline(List<RunRecord.Node> nodes, List<ServerFaultRecord> records) {
+        isNodeListComplete = !nodes.isEmpty();
         for (ServerFaultRecord record : records) {
             record.servers().forEach(server -> serversBySite.put(server.site(), server));
             record.peers().forEach(server -> serversBySite.put(server.site(), server));
         }
+        if (!isNodeListComplete) {
+            votersBySite.putAll(serversBySite);
+        }
+        for (RunRecord.Node node : nodes) {
+            var server = new Server(node.nodeId(), node.site());
+            serversBySite.put(node.site(), server);
+            if (node.isVoter()) {
+                votersBySite.put(node.site(), server);
+            }
+        }
         records.stream().sorted(comparingLong(ServerFaultRecord::startedMicros)).forEach(this::addRecord);
+    }
+
+    boolean wasRebuilt(String region) {
+        return rebuiltSites.contains(region);
     }
 
     Set<String> getSites() {
@@ -55,7 +78,7 @@ final class FaultTimeline {
         return cutOffPeriods.getOrDefault(region, TreeRangeSet.create());
     }
 
-    /** Returns the periods in which the region may have had no quorum, with the recovery after them. */
+    /** Returns the periods in which the region may have had no quorum. */
     RangeSet<Long> getOutagePeriods(String region) {
         return outagePeriods.getOrDefault(region, TreeRangeSet.create());
     }
@@ -68,21 +91,37 @@ final class FaultTimeline {
     /** Returns whether all of {@code regions} had a quorum and could reach each other throughout the closed period. */
     boolean areConnected(List<String> regions, long fromMicros, long toMicros) {
         return !partitionPeriods.intersects(Range.closed(fromMicros, toMicros))
-                && regions.stream().allMatch(region -> canServe(region, fromMicros, toMicros));
+                && regions.stream().allMatch(region -> canServe(region, fromMicros - RECONNECTION_MICROS, toMicros));
+    }
+
+    /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum. */
+    long findEndOfService(List<String> regions, long fromMicros, long durationMicros) {
+        if (fromMicros == RunFacts.NEVER) {
+            return RunFacts.NEVER;
+        }
+        RangeSet<Long> periods = TreeRangeSet.create(List.of(Range.closedOpen(fromMicros, RunFacts.NEVER)));
+        regions.forEach(region -> periods.removeAll(getOutagePeriods(region)));
+        return periods.asRanges().stream()
+                .filter(period -> period.upperEndpoint() - period.lowerEndpoint() >= durationMicros)
+                .mapToLong(period -> period.lowerEndpoint() + durationMicros)
+                .findFirst()
+                .orElse(RunFacts.NEVER);
     }
 
     private void addRecord(ServerFaultRecord record) {
         boolean wasPartitioned = !blockedLinks.isEmpty();
-        Map<String, Boolean> hadOutage = new HashMap<>();
-        getSites().forEach(site -> hadOutage.put(site, mayLackQuorum(site)));
+
         switch (record.action()) {
             case ServerStep.CUT_POWER, ServerStep.PAUSE -> stoppedServers.addAll(record.servers());
             case ServerStep.RESUME -> record.servers().forEach(stoppedServers::remove);
             case ServerStep.RESTART -> {
                 record.servers().forEach(stoppedServers::remove);
-                catchingUpServers.addAll(record.servers());
+                record.servers().forEach(server -> readyMicrosByServer.put(server, RunFacts.NEVER));
             }
-            case ServerStep.STEP_CLOCK -> skewedServers.addAll(record.servers());
+            case ServerFaultRecord.SERVER_READY ->
+                record.servers()
+                        .forEach(server -> readyMicrosByServer.merge(server, record.completedMicros(), Math::min));
+            case ServerFaultRecord.REBUILD_CELL -> record.servers().forEach(server -> rebuiltSites.add(server.site()));
             case ServerStep.PARTITION_LINK -> blockedLinks.addAll(listLinks(record));
             case ServerStep.HEAL_LINK -> blockedLinks.removeAll(listLinks(record));
             default -> {}
@@ -90,12 +129,10 @@ final class FaultTimeline {
         if (!blockedLinks.isEmpty()) {
             partitionPeriods.add(Range.atLeast(record.startedMicros()));
         } else if (wasPartitioned) {
-            partitionPeriods.remove(Range.atLeast(record.completedMicros() + RECOVERY_MICROS));
+            partitionPeriods.remove(Range.atLeast(record.completedMicros() + RECONNECTION_MICROS));
         }
+        readyMicrosByServer.replaceAll((server, readyMicros) -> updateReadyMicros(server, readyMicros, record));
         for (String site : getSites()) {
-            if (countImpairedServers(site) == 0) {
-                catchingUpServers.removeAll(serversBySite.get(site));
-            }
             RangeSet<Long> cuts = cutOffPeriods.computeIfAbsent(site, _ -> TreeRangeSet.create());
             if (isCutOff(site)) {
                 cuts.add(Range.atLeast(record.completedMicros()));
@@ -103,18 +140,46 @@ final class FaultTimeline {
                 cuts.remove(Range.atLeast(record.startedMicros()));
             }
             RangeSet<Long> outages = outagePeriods.computeIfAbsent(site, _ -> TreeRangeSet.create());
-            if (mayLackQuorum(site)) {
-                outages.add(Range.atLeast(record.startedMicros()));
-            } else if (hadOutage.getOrDefault(site, false) || isRestartIn(record, site)) {
-                outages.remove(Range.atLeast(record.startedMicros()));
-                outages.add(Range.closedOpen(record.startedMicros(), record.completedMicros() + RECOVERY_MICROS));
+            boolean hadOutage = outages.contains(record.startedMicros());
+            long quorumMicros = findQuorumMicros(site);
+            outages.remove(Range.atLeast(record.startedMicros()));
+            if (hadOutage || quorumMicros > record.startedMicros()) {
+                outages.add(Range.closedOpen(record.startedMicros(), Math.max(quorumMicros, record.completedMicros())));
             }
         }
     }
 
-    private static boolean isRestartIn(ServerFaultRecord record, String site) {
-        return record.action().equals(ServerStep.RESTART)
-                && record.servers().stream().anyMatch(server -> server.site().equals(site));
+    /** The restart rule: a starting node waits until it reaches so many other voters that they alone are a majority. */
+    private long updateReadyMicros(Server server, long readyMicros, ServerFaultRecord record) {
+        if (readyMicros <= record.completedMicros()) {
+            return readyMicros;
+        }
+        int voterCount = votersBySite.get(server.site()).size();
+        boolean canCatchUp = listConnectedVoters(server.site(), Math.min(voterCount, voterCount / 2 + 2))
+                .anyMatch(voters -> voters.contains(server));
+        return canCatchUp ? Math.min(readyMicros, record.completedMicros() + STARTUP_MICROS) : RunFacts.NEVER;
+    }
+
+    /** Returns from when the site has a majority of voters that serve and reach each other, if no other fault follows. */
+    private long findQuorumMicros(String site) {
+        return listConnectedVoters(site, votersBySite.get(site).size() / 2 + 1)
+                .mapToLong(voters -> voters.stream()
+                        .mapToLong(voter -> readyMicrosByServer.getOrDefault(voter, 0L))
+                        .max()
+                        .orElseThrow())
+                .min()
+                .orElse(RunFacts.NEVER);
+    }
+
+    /** Returns each set of {@code voterCount} running voters that has no blocked link. */
+    private Stream<Set<Server>> listConnectedVoters(String site, int voterCount) {
+        Set<Server> running = Sets.difference(votersBySite.get(site), stoppedServers);
+        return running.size() < voterCount
+                ? Stream.empty()
+                : Sets.combinations(running, voterCount).stream()
+                        .filter(voters -> blockedLinks.stream()
+                                .noneMatch(
+                                        link -> voters.contains(link.source()) && voters.contains(link.destination())));
     }
 
     private static Set<Link> listLinks(ServerFaultRecord record) {
@@ -133,38 +198,15 @@ final class FaultTimeline {
     }
 
     /**
-     * The history names only the nodes that some fault touched. A selector yields one node or all of a site, so a site
-     * with several known nodes is taken to be complete.
+     * A history without a node list names only the nodes that some fault touched. A selector yields one node or all of
+     * a site, so a site with several known nodes is then taken to be complete.
      */
     private boolean isCutOff(String region) {
         Set<Server> servers = serversBySite.get(region);
         Set<Server> centers = serversBySite.get(ClusterConfig.CENTER);
         return !region.equals(ClusterConfig.CENTER)
-                && servers.size() > 1
-                && centers.size() > 1
+                && (isNodeListComplete || (servers.size() > 1 && centers.size() > 1))
                 && servers.stream().allMatch(server -> centers.stream().allMatch(center -> isBlocked(server, center)));
-    }
-
-    private boolean mayLackQuorum(String site) {
-        Set<Server> servers = serversBySite.get(site);
-        return countImpairedServers(site) >= Math.min(2, servers.size())
-                || servers.stream().anyMatch(catchingUpServers::contains);
-    }
-
-    /** Of the nodes with a blocked link inside the site, one suffices if it is at an end of every such link. */
-    private int countImpairedServers(String site) {
-        Set<Server> servers = serversBySite.get(site);
-        List<Server> running = servers.stream()
-                .filter(server -> !stoppedServers.contains(server) && !skewedServers.contains(server))
-                .toList();
-        List<Link> links = blockedLinks.stream()
-                .filter(link -> running.contains(link.source()) && running.contains(link.destination()))
-                .toList();
-        boolean hasCommonEnd = running.stream()
-                .anyMatch(server -> links.stream()
-                        .allMatch(link -> link.source().equals(server)
-                                || link.destination().equals(server)));
-        return servers.size() - running.size() + (links.isEmpty() ? 0 : hasCommonEnd ? 1 : 2);
     }
 
     private boolean isBlocked(Server first, Server second) {

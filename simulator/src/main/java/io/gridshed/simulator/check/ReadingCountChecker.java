@@ -1,17 +1,22 @@
 package io.gridshed.simulator.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
+import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.RoundRecord;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,22 +24,38 @@ import java.util.Objects;
 
 /**
  * P7: a result row counts every reading of its window that was acknowledged before the version was requested, counts
- * the energy that the device sent, and shares no interval with the row of another event.
+ * the energy that the device sent, and shares no interval with another row. It may exclude an interval only if {@link
+ * IntervalClaims} finds that another event or region may own it.
  */
 final class ReadingCountChecker extends PromiseChecker {
     /** One device's row in one version, and what its acknowledgements say that the row should hold. */
     private static final class Row {
         final int readingCount;
         final long actualWattHours;
-        final long startSeconds;
+        final boolean isControl;
+
+        /** Whether the history has the row's own {@code excluded_intervals}, or only those that it may exclude. */
+        final boolean hasExactExclusions;
+
+        final BitSet excludedOffsets;
         int requiredCount;
         int knownCount;
         long knownWattHours;
 
-        Row(int readingCount, long actualWattHours, long startSeconds) {
-            this.startSeconds = startSeconds;
+        Row(ResultRowRecord row, int readingCount, long actualWattHours, BitSet excludedOffsets) {
             this.readingCount = readingCount;
             this.actualWattHours = actualWattHours;
+            this.excludedOffsets = excludedOffsets;
+            isControl = row.isControl();
+            hasExactExclusions = row.excludedIntervals() != null;
+        }
+
+        int countClaimedIntervals(int fromOffset, int toOffset) {
+            return fromOffset >= toOffset
+                    ? 0
+                    : toOffset
+                            - fromOffset
+                            - excludedOffsets.get(fromOffset, toOffset).cardinality();
         }
     }
 
@@ -55,23 +76,30 @@ final class ReadingCountChecker extends PromiseChecker {
     /** The regions must have been connected for this long, after the recovery from any earlier fault. */
     private static final long CONNECTED_MICROS = 5 * RunFacts.MICROS_PER_SECOND;
 
+    private static final Comparator<ResultVersionKey> CHAIN_ORDER =
+            Comparator.comparing(ResultVersionKey::eventId).thenComparing(ResultVersionKey::site);
+
     private final int intervalSeconds;
     private final Map<ResultVersionKey, Version> versions = new HashMap<>();
-    /** By event, when a round first added each device. */
-    private final Map<String, Int2LongOpenHashMap> selectedByEventId = new HashMap<>();
+    private final IntervalClaims claims;
+
+    /** Most rows exclude the same intervals. */
+    private final Interner<BitSet> offsetSets = Interners.newStrongInterner();
 
     ReadingCountChecker(RunFacts facts) {
         super(Promise.P7, facts);
         intervalSeconds = facts.source.readRun().intervalSeconds();
+        claims = new IntervalClaims(facts, intervalSeconds);
     }
 
     @Override
     void checkRound(RoundRecord round) {
-        Int2LongOpenHashMap selected =
-                selectedByEventId.computeIfAbsent(round.eventId(), _ -> new Int2LongOpenHashMap());
-        round.addedDeviceIds()
-                .forEach(deviceId ->
-                        selected.mergeLong(facts.devices.getIndex(deviceId), round.committedMicros(), Math::min));
+        claims.addRound(round);
+    }
+
+    @Override
+    void checkDeviceRow(int device, DeviceLogRow row) {
+        claims.addDeviceRow(device, row);
     }
 
     @Override
@@ -81,8 +109,8 @@ final class ReadingCountChecker extends PromiseChecker {
         if (readingCount != null && actualWattHours != null) {
             Version version = versions.computeIfAbsent(ResultVersionKey.fromRow(row), this::createVersion);
             int device = facts.devices.getIndex(row.deviceId());
-            if (version.rows.put(device, new Row(readingCount, actualWattHours, findStartSeconds(version, row, device)))
-                    != null) {
+            BitSet excludedOffsets = offsetSets.intern(checkExclusions(version, device, row));
+            if (version.rows.put(device, new Row(row, readingCount, actualWattHours, excludedOffsets)) != null) {
                 reportViolation(() -> version.key + " has two rows for device_id=" + row.deviceId());
             }
         }
@@ -106,12 +134,34 @@ final class ReadingCountChecker extends PromiseChecker {
         }
     }
 
-    /** A device that joined late is measured from its stratum's start, which cannot follow its first command. */
-    private long findStartSeconds(Version version, ResultRowRecord row, int device) {
-        Int2LongOpenHashMap selected = selectedByEventId.get(row.eventId());
-        long addedSeconds = selected == null ? 0 : selected.get(device) / RunFacts.MICROS_PER_SECOND;
-        long addedInterval = Math.floorDiv(addedSeconds - version.startSeconds, intervalSeconds);
-        return version.startSeconds + (long) Math.clamp(addedInterval, 0, row.firstInterval()) * intervalSeconds;
+    /** Returns the offsets in the window that {@code row} excludes or, if the history does not say, may exclude. */
+    private BitSet checkExclusions(Version version, int device, ResultRowRecord row) {
+        List<IntervalRange> ranges = row.excludedIntervals();
+        var excluded = new BitSet();
+        for (int offset = 0; offset < getOffset(version, version.endSeconds); offset++) {
+            int intervalOffset = offset;
+            if (ranges != null
+                    && ranges.stream()
+                            .noneMatch(range -> range.start() <= intervalOffset && intervalOffset < range.end())) {
+                continue;
+            }
+            long startSeconds = version.startSeconds + (long) offset * intervalSeconds;
+            boolean mayExclude = claims.mayExclude(row, device, startSeconds, offset);
+            excluded.set(offset, ranges != null || mayExclude);
+            if (ranges != null) {
+                checkCase(
+                        mayExclude,
+                        () -> "%s: excludes the interval of start_epoch_s=%d, which no other event or region can own"
+                                .formatted(describeRow(version, device), startSeconds));
+            }
+        }
+        return excluded;
+    }
+
+    /** Returns the offset of the interval that contains {@code seconds}, limited to the window and its end. */
+    private int getOffset(Version version, long seconds) {
+        return (int) ((Math.clamp(seconds, version.startSeconds, version.endSeconds) - version.startSeconds)
+                / intervalSeconds);
     }
 
     private Version createVersion(ResultVersionKey key) {
@@ -151,55 +201,43 @@ final class ReadingCountChecker extends PromiseChecker {
         }
         long startSeconds = readings.firstIntervalStartSeconds();
         long endSeconds = startSeconds + (long) readings.readingCount() * readings.intervalSeconds();
-        long overlapSeconds = Math.min(endSeconds, version.endSeconds) - Math.max(startSeconds, row.startSeconds);
-        if (overlapSeconds <= 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
+        int startOffset = getOffset(version, startSeconds);
+        int claimedCount = row.countClaimedIntervals(startOffset, getOffset(version, endSeconds));
+        if (claimedCount == 0 || readings.energyWattHours() >= IMPOSSIBLE_WATT_HOURS) {
             return;
         }
-        long requiredEndSeconds = Math.min(endSeconds, getRequiredEndSeconds(version, device, readings.timeMicros()));
-        row.requiredCount +=
-                (int) (Math.max(0, requiredEndSeconds - Math.max(startSeconds, row.startSeconds)) / intervalSeconds);
-        if (overlapSeconds == endSeconds - startSeconds) {
-            row.knownCount += readings.readingCount();
+        if (hasArrived(version, device, readings.timeMicros())) {
+            row.requiredCount += claimedCount;
+        }
+        if (claimedCount == readings.readingCount()) {
+            row.knownCount += claimedCount;
             row.knownWattHours += readings.energyWattHours();
         }
     }
 
     /**
-     * Returns the time up to which {@code version} must count the readings acknowledged at {@code acknowledgedMicros}.
-     * Of a moved device, those before its first move belong to its first region, whichever region acknowledged them.
+     * Returns whether {@code version} must count the readings acknowledged at {@code acknowledgedMicros}. Those of a moved
+     * device may have been acknowledged by another region, which forwards them.
      */
-    private long getRequiredEndSeconds(Version version, int device, long acknowledgedMicros) {
+    private boolean hasArrived(Version version, int device, long acknowledgedMicros) {
         long requestedMicros = version.requestedMicros;
-        if (acknowledgedMicros >= requestedMicros) {
-            return version.startSeconds;
-        }
         DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
-        if (attributes.regions().size() == 1) {
-            return version.endSeconds;
-        }
-        boolean hasArrived = acknowledgedMicros < attributes.firstMoveMicros()
-                || (acknowledgedMicros + FORWARDING_MICROS < requestedMicros
-                        && facts.faults.areConnected(
-                                attributes.regions(), requestedMicros - CONNECTED_MICROS, requestedMicros));
-        long ownedEndSeconds =
-                (attributes.firstMoveMicros() - RunFacts.SERVER_SKEW_MICROS) / RunFacts.MICROS_PER_SECOND;
-        return hasArrived && version.key.site().equals(attributes.regions().getFirst())
-                ? Math.min(version.endSeconds, ownedEndSeconds)
-                : version.startSeconds;
+        return acknowledgedMicros < requestedMicros
+                && (acknowledgedMicros < attributes.getFirstMoveMicros()
+                        || (acknowledgedMicros + FORWARDING_MICROS < requestedMicros
+                                && facts.faults.areConnected(
+                                        attributes.regions(), requestedMicros - CONNECTED_MICROS, requestedMicros)));
     }
 
     private void checkRow(Version version, int device, Row row) {
-        long windowCount = (version.endSeconds - row.startSeconds) / intervalSeconds;
-        // Some readings of such a device may belong to another event.
-        boolean mayShareReadings = selectedByEventId.entrySet().stream()
-                .anyMatch(entry -> !entry.getKey().equals(version.key.eventId())
-                        && entry.getValue().containsKey(device));
-        long minimumCount = mayShareReadings ? 0 : row.requiredCount;
+        int windowCount = getOffset(version, version.endSeconds);
+        int claimedCount = row.countClaimedIntervals(0, windowCount);
+        int maximumCount = row.hasExactExclusions ? claimedCount : windowCount;
         checkCase(
-                row.readingCount >= minimumCount && row.readingCount <= windowCount,
-                () -> "%s: reading_count=%d, but %d were acknowledged and the window has %d intervals"
-                        .formatted(describeRow(version, device), row.readingCount, minimumCount, windowCount));
-        if (row.readingCount == windowCount && row.knownCount == windowCount) {
+                row.readingCount >= row.requiredCount && row.readingCount <= maximumCount,
+                () -> "%s: reading_count=%d, but %d were acknowledged and the row has %d intervals"
+                        .formatted(describeRow(version, device), row.readingCount, row.requiredCount, maximumCount));
+        if (row.readingCount == maximumCount && row.knownCount == maximumCount) {
             checkCase(
                     row.actualWattHours == row.knownWattHours,
                     () -> "%s: actual_wh=%d, but the acknowledged readings total %d"
@@ -207,9 +245,14 @@ final class ReadingCountChecker extends PromiseChecker {
         }
     }
 
+    /** Compares the treated rows of two events, or of two regions in one event. */
     private void checkOverlap(Version version, Version other, int device, Row row) {
-        Row otherRow = version.key.eventId().compareTo(other.key.eventId()) < 0 ? other.rows.get(device) : null;
-        if (otherRow != null && version.startSeconds < other.endSeconds && other.startSeconds < version.endSeconds) {
+        Row otherRow = CHAIN_ORDER.compare(version.key, other.key) < 0 ? other.rows.get(device) : null;
+        if (otherRow != null
+                && !row.isControl
+                && !otherRow.isControl
+                && version.startSeconds < other.endSeconds
+                && other.startSeconds < version.endSeconds) {
             long unionSeconds =
                     Math.max(version.endSeconds, other.endSeconds) - Math.min(version.startSeconds, other.startSeconds);
             checkCase(

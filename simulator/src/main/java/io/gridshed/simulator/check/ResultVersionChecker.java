@@ -1,11 +1,14 @@
 package io.gridshed.simulator.check;
 
+import static java.util.Comparator.comparingInt;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
+import io.gridshed.simulator.history.ServerFaultRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
@@ -64,23 +67,39 @@ final class ResultVersionChecker extends PromiseChecker {
         }
     }
 
+    /**
+     * A version names the hash of the one before it. If the history has not read that one, the hash must differ from all that
+     * it has read. Only a rebuilt site may skip numbers.
+     */
     private void checkChain(ResultVersionKey key, ResultRecord manifest) {
         String previousHash = manifest.previousManifestHash();
-        List<ResultRecord> predecessor = reads.get(key.withVersion(key.version() - 1));
+        List<ResultRecord> earlier = facts.manifests.stream()
+                .filter(other -> other.version() < key.version()
+                        && ResultVersionKey.fromManifest(other)
+                                .withVersion(key.version())
+                                .equals(key))
+                .sorted(comparingInt(ResultRecord::version))
+                .toList();
+        boolean wasRebuilt = facts.faults.wasRebuilt(key.site());
         checkCase(
-                predecessor.isEmpty()
-                        ? (previousHash == null ? canBeFirstVersion(key, manifest) : key.version() > 1)
-                        : predecessor.getFirst().manifestHash().equals(previousHash),
+                key.version() < MIN_VERSION_AFTER_REBUILD || wasRebuilt,
+                () -> key + " has the number of a rebuilt cell, but the history has no "
+                        + ServerFaultRecord.REBUILD_CELL);
+        boolean isLinked;
+        if (previousHash == null) {
+            isLinked = key.version() == 1
+                    || (wasRebuilt && key.version() >= MIN_VERSION_AFTER_REBUILD && earlier.isEmpty());
+        } else if (!earlier.isEmpty() && earlier.getLast().manifestHash().equals(previousHash)) {
+            isLinked = earlier.getLast().version() == key.version() - 1 || wasRebuilt;
+        } else {
+            isLinked = key.version() > 1
+                    && earlier.stream()
+                            .noneMatch(other -> other.version() == key.version() - 1
+                                    || other.manifestHash().equals(previousHash));
+        }
+        checkCase(
+                isLinked,
                 () -> key + " has previous_manifest_hash=" + previousHash + ", which is not its predecessor's hash");
-    }
-
-    private boolean canBeFirstVersion(ResultVersionKey key, ResultRecord manifest) {
-        return key.version() == 1
-                || (manifest.region() != null
-                        && key.version() >= MIN_VERSION_AFTER_REBUILD
-                        && reads.keySet().stream()
-                                .noneMatch(other -> other.version() < key.version()
-                                        && other.withVersion(key.version()).equals(key)));
     }
 
     private void checkRowTotal(ResultVersionKey key, ResultRecord manifest) {

@@ -25,8 +25,8 @@ final class RunFacts {
     /** How much later than a node's send a datagram may reach the simulator. */
     static final long TRANSIT_MICROS = MICROS_PER_SECOND;
 
-    /** More than two default keepalive intervals, so that an online device has made contact. */
-    private static final long CONTACT_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
+    /** The time in which a reachable device must apply a release. It exceeds two default keepalive intervals. */
+    static final long RELEASE_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
 
     final HistorySource source;
     final long endMicros;
@@ -54,9 +54,9 @@ final class RunFacts {
                 .toList();
         attemptsByRequestId = Multimaps.index(attempts, OperatorRecord::requestId);
         manifests = source.readRecords(HistoryFile.RESULTS);
-        devices = new DeviceFacts(source, attempts);
+        devices = new DeviceFacts(source, attemptsByRequestId);
         deviceStates = new DeviceStates(devices.getCount());
-        faults = new FaultTimeline(source.readRecords(HistoryFile.SERVER_FAULTS));
+        faults = new FaultTimeline(run.nodes(), source.readRecords(HistoryFile.SERVER_FAULTS));
         for (OperatorRecord attempt : attempts) {
             String eventId = attempt.eventId();
             if (eventId != null) {
@@ -76,23 +76,31 @@ final class RunFacts {
         return attemptsByRequestId.get(attempt.requestId()).getFirst().sentMicros();
     }
 
-    /** Returns whether the device, as its rows so far show it, must have reached its region after {@code afterMicros}. */
-    boolean hasMadeContact(int device, long afterMicros, long nowMicros) {
-        long sinceMicros = nowMicros - CONTACT_TIMEOUT_MICROS;
-        return afterMicros <= sinceMicros && wasReachable(device, sinceMicros, nowMicros);
+    /**
+     * Returns the regions on which the release of the device's curtailment may depend. After a reboot the device starts from
+     * its bootstrap nodes, which may be those of any former region.
+     */
+    List<String> findReleasingRegions(int device, long nowMicros) {
+        long appliedMicros = deviceStates.curtailmentAppliedMicros[device];
+        return appliedMicros == 0 ? devices.getRegions(device) : devices.findOwners(device, appliedMicros, nowMicros);
     }
 
-    /** Returns whether only the end of the history keeps {@link #hasMadeContact} from becoming true. */
-    boolean isContactCutShort(int device, long afterMicros) {
-        return afterMicros <= endMicros
-                && afterMicros > endMicros - CONTACT_TIMEOUT_MICROS
-                && wasReachable(device, afterMicros, endMicros);
+    /**
+     * Returns when the device, as its rows so far show it, must have applied a release that was acknowledged at {@code
+     * acknowledgedMicros}, or {@link #NEVER}.
+     */
+    long findReleaseDeadline(List<String> regions, int device, long acknowledgedMicros) {
+        return faults.findEndOfService(
+                regions, Math.max(acknowledgedMicros, deviceStates.onlineSinceMicros[device]), RELEASE_TIMEOUT_MICROS);
     }
 
-    private boolean wasReachable(int device, long sinceMicros, long nowMicros) {
-        return deviceStates.onlineSinceMicros[device] <= sinceMicros
+    /** Returns whether the history ends before the deadline of a release, although the device was reachable until then. */
+    boolean isContactCutShort(int device, long acknowledgedMicros) {
+        return acknowledgedMicros <= endMicros
+                && acknowledgedMicros > endMicros - RELEASE_TIMEOUT_MICROS
+                && deviceStates.onlineSinceMicros[device] <= acknowledgedMicros
                 && devices.getRegions(device).stream()
-                        .allMatch(region -> faults.canServe(region, sinceMicros, nowMicros));
+                        .allMatch(region -> faults.canServe(region, acknowledgedMicros, endMicros));
     }
 
     static boolean isCommitted(OperatorRecord attempt) {

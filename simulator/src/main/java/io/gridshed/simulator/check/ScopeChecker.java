@@ -39,8 +39,12 @@ final class ScopeChecker extends PromiseChecker {
         DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
         checkCase(
                 (event.scopeRegion == null || attributes.regions().contains(event.scopeRegion))
-                        && (event.scopeFeeder == null || event.scopeFeeder.equals(attributes.feeder())),
-                () -> "%s: regions=%s feeder=%s is outside the event's scope"
-                        .formatted(describeRow(row), attributes.regions(), attributes.feeder()));
+                        && (event.scopeFeeder == null || event.scopeFeeder.equals(attributes.feeder()))
+                        && (event.scopeSubstation == null
+                                || attributes.substation().isEmpty()
+                                || event.scopeSubstation.equals(attributes.substation())),
+                () -> "%s: regions=%s substation=%s feeder=%s is outside the event's scope"
+                        .formatted(
+                                describeRow(row), attributes.regions(), attributes.substation(), attributes.feeder()));
     }
 }

@@ -59,7 +59,7 @@ public final class Simulation {
                 queue,
                 random,
                 observer,
-                new SimulationHistory(seed, parameters.deviceCount(), queue, observer),
+                new SimulationHistory(seed, parameters, queue, observer),
                 new ReferenceModel(observer::checkModelCase));
         homeNetwork = new HomeNetwork(context);
         cluster = new SimulatedCluster(context, root, homeNetwork);

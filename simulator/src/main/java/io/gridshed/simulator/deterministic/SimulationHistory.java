@@ -15,16 +15,16 @@ import java.util.function.Consumer;
 /** The history of one simulation, which ends at the present simulated time. */
 final class SimulationHistory implements HistorySource {
     private final long seed;
-    private final int deviceCount;
+    private final SimulationParameters parameters;
     private final EventQueue queue;
     private final RunObserver observer;
     private final MemoryHistory content;
     private final List<Object> entries = new ArrayList<>();
     private final IdentityHashMap<Object, Object> replacements = new IdentityHashMap<>();
 
-    SimulationHistory(long seed, int deviceCount, EventQueue queue, RunObserver observer) {
+    SimulationHistory(long seed, SimulationParameters parameters, EventQueue queue, RunObserver observer) {
         this.seed = seed;
-        this.deviceCount = deviceCount;
+        this.parameters = parameters;
         this.queue = queue;
         this.observer = observer;
         content = new MemoryHistory(readRun());
@@ -56,10 +56,15 @@ final class SimulationHistory implements HistorySource {
                 RunRecord.FORMAT_VERSION,
                 "deterministic-simulation",
                 seed,
-                deviceCount,
+                parameters.deviceCount(),
                 EventQueue.START_MICROS,
                 (double) (queue.getNowMicros() - EventQueue.START_MICROS) / EventQueue.SECOND,
-                SimulationParameters.READING_INTERVAL_SECONDS);
+                SimulationParameters.READING_INTERVAL_SECONDS,
+                /* shardCount= */ 0,
+                /* promises= */ List.of(),
+                SimulatedConfiguration.createConfig(parameters).nodes().stream()
+                        .map(RunRecord.Node::fromConfig)
+                        .toList());
     }
 
     @Override

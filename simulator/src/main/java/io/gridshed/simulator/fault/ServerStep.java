@@ -125,6 +125,9 @@ public sealed interface ServerStep {
 
     /** Starts the nodes again. A node that is still running is killed first. */
     record Restart(ServerSelector servers, Disk disk) implements OnServers {
+        /** The checkers count a node as serving after this time, unless it has reported earlier that it is ready. */
+        public static final int MAX_STARTUP_SECONDS = 30;
+
         public Restart {
             checkPresent("servers", servers);
             disk = requireNonNullElse(disk, Disk.INTACT);

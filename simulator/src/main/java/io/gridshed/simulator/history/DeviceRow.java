@@ -4,6 +4,7 @@ package io.gridshed.simulator.history;
  * One row of {@code devices.csv}: a device at the start of the run.
  *
  * @param linkClass the {@code class} of its home's link; empty if unknown
+ * @param substation empty if unknown
  */
 public record DeviceRow(
         String deviceId,
@@ -12,9 +13,10 @@ public record DeviceRow(
         String deviceType,
         boolean isExempt,
         boolean isOptedOut,
-        String linkClass) {
+        String linkClass,
+        String substation) {
     public DeviceRow(
             String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {
-        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "");
+        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "");
     }
 }

@@ -35,7 +35,12 @@ public final class HistoryTables {
 
     private static final class DeviceTable extends HistoryTable<DeviceRow> {
         DeviceTable() {
-            super("devices", ".csv", "device_id,region,feeder,device_type,is_exempt,is_opted_out", "link_class");
+            super(
+                    "devices",
+                    ".csv",
+                    "device_id,region,feeder,device_type,is_exempt,is_opted_out",
+                    "link_class",
+                    "substation");
         }
 
         @Override
@@ -46,7 +51,8 @@ public final class HistoryTables {
                     .addText(row.deviceType())
                     .addText(Boolean.toString(row.isExempt()))
                     .addText(Boolean.toString(row.isOptedOut()))
-                    .addText(row.linkClass());
+                    .addText(row.linkClass())
+                    .addText(row.substation());
         }
 
         @Override
@@ -58,7 +64,8 @@ public final class HistoryTables {
                     cells.get(3).getText(),
                     parseBoolean(cells.get(4)),
                     parseBoolean(cells.get(5)),
-                    cells.get(6).getOptionalText());
+                    cells.get(6).getOptionalText(),
+                    cells.get(7).getOptionalText());
         }
 
         private static boolean parseBoolean(CsvReader.Column cell) {

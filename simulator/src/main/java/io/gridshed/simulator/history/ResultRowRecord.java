@@ -1,6 +1,8 @@
 package io.gridshed.simulator.history;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridshed.core.verification.IntervalRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param actualWattHours the metered energy that the row counts in the event's window
  * @param readingCount the readings that the row counts in the event's window
  * @param firstInterval the offset in the window from which the device's stratum is measured
+ * @param isControl whether no round selected the device
+ * @param excludedIntervals the offsets that the row does not claim for its event; null if the history does not say
  */
 public record ResultRowRecord(
         String eventId,
@@ -18,8 +22,10 @@ public record ResultRowRecord(
         @JsonProperty("shed_wh") @Nullable Double shedWattHours,
         @JsonProperty("actual_wh") @Nullable Long actualWattHours,
         @Nullable Integer readingCount,
-        int firstInterval) {
-    /** Describes a row that is measured over the whole window. */
+        int firstInterval,
+        @JsonProperty("is_control") boolean isControl,
+        @Nullable List<IntervalRange> excludedIntervals) {
+    /** Describes a treated device that is measured over the whole window. */
     public ResultRowRecord(
             String eventId,
             String region,
@@ -28,6 +34,16 @@ public record ResultRowRecord(
             @Nullable Double shedWattHours,
             @Nullable Long actualWattHours,
             @Nullable Integer readingCount) {
-        this(eventId, region, version, deviceId, shedWattHours, actualWattHours, readingCount, 0);
+        this(
+                eventId,
+                region,
+                version,
+                deviceId,
+                shedWattHours,
+                actualWattHours,
+                readingCount,
+                0,
+                /* isControl= */ false,
+                /* excludedIntervals= */ List.of());
     }
 }

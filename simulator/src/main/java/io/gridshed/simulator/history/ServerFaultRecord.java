@@ -21,6 +21,12 @@ public record ServerFaultRecord(
         List<Server> servers,
         List<Server> peers,
         @Nullable String detail) {
+    /** The {@code action} that records the first time at which a restarted node reported that it was ready. */
+    public static final String SERVER_READY = "server_ready";
+
+    /** The {@code action} that records a rebuild or a restore of the site of {@code servers}. */
+    public static final String REBUILD_CELL = "rebuild_cell";
+
     /** @param site a region's name, or {@code center} */
     public record Server(String nodeId, String site) {}
 }

@@ -55,11 +55,13 @@ final class EventReporter {
         truth = history.readRecords(HistoryFile.TRUTH);
         statuses = history.readRecords(HistoryFile.EVENT_STATUS);
         results = history.readRecords(HistoryFile.RESULTS);
-        history.forEachRecord(
-                HistoryFile.RESULT_ROWS,
-                row -> resultDevicesByEvent
+        history.forEachRecord(HistoryFile.RESULT_ROWS, row -> {
+            if (!row.isControl()) {
+                resultDevicesByEvent
                         .computeIfAbsent(row.eventId(), _ -> new RoaringBitmap())
-                        .add(devices.getIndex(row.deviceId())));
+                        .add(devices.getIndex(row.deviceId()));
+            }
+        });
     }
 
     /** @param requests the event's requests that were not refused, in time order */

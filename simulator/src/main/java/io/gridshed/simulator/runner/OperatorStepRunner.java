@@ -56,7 +56,9 @@ final class OperatorStepRunner {
         switch (action.step()) {
             case OperatorStep.RequestResults(String eventId) -> {
                 fleet.logAcknowledgedReadings();
-                results.requestResults(getEventIds(eventId));
+                results.requestResults(
+                        getEventIds(eventId),
+                        startMicros + Timeline.toMicros(action.delivery().retryUntilSeconds()));
             }
             case OperatorStep.ReadResultVersions(String eventId) -> results.readVersions(getEventIds(eventId));
             default -> {}

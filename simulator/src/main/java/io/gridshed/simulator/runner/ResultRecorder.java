@@ -1,5 +1,6 @@
 package io.gridshed.simulator.runner;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
@@ -18,16 +19,18 @@ import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Requests and reads result versions, and records every manifest in the history. Thread-safe. */
 final class ResultRecorder {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
     private final ResultsClient client;
     private final HistoryWriter history;
     private final RunLog log;
@@ -39,29 +42,39 @@ final class ResultRecorder {
         this.log = log;
     }
 
-    void requestResults(List<String> eventIds) {
+    /** Repeats a request that fails, or whose version lacks a region, until {@code retryUntilMicros}. */
+    void requestResults(List<String> eventIds, long retryUntilMicros) {
         for (String eventId : eventIds) {
-            long requestedMicros = ReferenceClock.getMicros();
-            try {
-                ResultVersion version = client.requestVersion(eventId);
-                lastRequestedByEventId.put(eventId, version);
-                recordVersion(version, requestedMicros);
-                ResultTotals totals = version.event().manifest().totals();
-                Coverage coverage = totals.coverage();
-                List<String> missingRegions = version.event().manifest().missingRegions();
-                log.printProgress(String.format(
-                        Locale.ROOT,
-                        "%s result version %d: %,.1f kWh (95%% interval %,.1f to %,.1f)%s%s",
-                        eventId,
-                        version.event().manifest().version(),
-                        totals.shedWh() / 1000.0,
-                        totals.shedLowWh() / 1000.0,
-                        totals.shedHighWh() / 1000.0,
-                        coverage == null ? "" : ", coverage " + coverage.computeMeasuredPercent() + "%",
-                        missingRegions.isEmpty() ? "" : ", without " + missingRegions));
-            } catch (ProblemException e) {
-                log.printProgress("request_results " + eventId + " failed: " + e.getMessage());
+            while (!requestVersion(eventId) && ReferenceClock.getMicros() < retryUntilMicros) {
+                Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
             }
+        }
+    }
+
+    /** Returns whether the response is up to date for every region. */
+    private boolean requestVersion(String eventId) {
+        long requestedMicros = ReferenceClock.getMicros();
+        try {
+            ResultVersion version = client.requestVersion(eventId);
+            lastRequestedByEventId.put(eventId, version);
+            recordVersion(version, requestedMicros);
+            ResultTotals totals = version.event().manifest().totals();
+            Coverage coverage = totals.coverage();
+            List<String> missingRegions = version.event().manifest().missingRegions();
+            log.printProgress(String.format(
+                    Locale.ROOT,
+                    "%s result version %d: %,.1f kWh (95%% interval %,.1f to %,.1f)%s%s",
+                    eventId,
+                    version.event().manifest().version(),
+                    totals.shedWh() / 1000.0,
+                    totals.shedLowWh() / 1000.0,
+                    totals.shedHighWh() / 1000.0,
+                    coverage == null ? "" : ", coverage " + coverage.computeMeasuredPercent() + "%",
+                    missingRegions.isEmpty() ? "" : ", without " + missingRegions));
+            return missingRegions.isEmpty() && listStaleRegions(version).isEmpty();
+        } catch (ProblemException e) {
+            log.printProgress("request_results " + eventId + " failed: " + e.getMessage());
+            return false;
         }
     }
 
@@ -75,17 +88,27 @@ final class ResultRecorder {
         }
     }
 
+    /** Reads each region's own chain up to the last requested version. It can have versions that the center has never listed. */
+    void readRegionalVersions() {
+        lastRequestedByEventId.forEach((eventId, version) -> {
+            for (PublishedManifest<RegionalManifest> regional : version.regions()) {
+                String region = regional.manifest().region();
+                client.listRegionalVersions(eventId, region).stream()
+                        .filter(published -> published.manifest().version()
+                                <= regional.manifest().version())
+                        .forEach(published -> recordManifest(published, region, null, ReferenceClock.getMicros()));
+            }
+        });
+    }
+
     /** Records the rows of each event's last requested version. This is left until the timeline has ended. */
     void recordRows() throws IOException {
         for (ResultVersion version : lastRequestedByEventId.values()) {
-            Map<String, RegionalManifest> manifestsByRegion = version.regions().stream()
-                    .map(PublishedManifest::manifest)
-                    .collect(Collectors.toMap(RegionalManifest::region, manifest -> manifest));
-            client.forEachTreatedRow(
-                    version,
-                    (region, row) -> history.appendRecord(
-                            HistoryFile.RESULT_ROWS,
-                            describeRow(Objects.requireNonNull(manifestsByRegion.get(region)), row)));
+            for (PublishedManifest<RegionalManifest> regional : version.regions()) {
+                client.streamRows(regional.manifest(), /* isTreatedOnly= */ false)
+                        .forEach(rows -> rows.forEach(row ->
+                                history.appendRecord(HistoryFile.RESULT_ROWS, describeRow(regional.manifest(), row))));
+            }
         }
     }
 
@@ -104,15 +127,24 @@ final class ResultRecorder {
                         0,
                         manifest.parameters()
                                 .resolveEventFacts()
-                                .findFirstInterval(row.participant().stratum())));
+                                .findFirstInterval(row.participant().stratum())),
+                !row.participant().treated(),
+                row.participant().excludedIntervals());
     }
 
     private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {
         long readMicros = ReferenceClock.getMicros();
         recordManifest(version.event(), null, requestedMicros, readMicros);
-        version.regions()
-                .forEach(regional ->
-                        recordManifest(regional, regional.manifest().region(), requestedMicros, readMicros));
+        version.regions().forEach(regional -> {
+            String region = regional.manifest().region();
+            // A stale region did not recompute, so its version is only read.
+            recordManifest(
+                    regional, region, listStaleRegions(version).contains(region) ? null : requestedMicros, readMicros);
+        });
+    }
+
+    private static List<String> listStaleRegions(ResultVersion version) {
+        return Objects.requireNonNullElse(version.staleRegions(), List.of());
     }
 
     private void recordManifest(

@@ -76,7 +76,10 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                         scenario.durationSeconds(),
                         scenario.telemetry().intervalSeconds(),
                         shard.count(),
-                        scenario.promises().stream().map(Promise::name).toList()));
+                        scenario.promises().stream().map(Promise::name).toList(),
+                        directory.readConfig().nodes().stream()
+                                .map(RunRecord.Node::fromConfig)
+                                .toList()));
         Timeline.sleepUntil(log.getStartMicros());
         fleet.startTimeline();
         try (fleet;
@@ -99,6 +102,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         List<String> eventIds = sender.findExistingEventIds(center);
         RoundRecorder.recordRounds(center, eventIds, history);
         results.readVersions(eventIds);
+        results.readRegionalVersions();
         results.recordRows();
     }
 

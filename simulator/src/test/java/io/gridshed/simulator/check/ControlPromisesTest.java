@@ -15,7 +15,6 @@ import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises about operator requests and cut-off regions. */
 class ControlPromisesTest {
@@ -142,9 +141,6 @@ class ControlPromisesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "The checker demands no progress with two impaired nodes, also of five voters",
-                withExceptions = AssertionError.class)
         void detectsRoundsThatStopWhileThreeOfFiveVotersRun() {
             List<String> voters = List.of("north-1", "north-2", "north-3", "north-4", "north-5");
 

@@ -24,10 +24,10 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord.Outcome;
+import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises that the device log decides. */
 class DevicePromisesTest {
@@ -110,6 +110,7 @@ class DevicePromisesTest {
                     .addReply(51.2, "s1", createCurtailment(10, 700), 50.9)
                     .addRow(51.3, "s1", TRANSMITTED, createRelease(11))
                     .addRow(55, "s1", APPLIED, createCurtailment(10, 700))
+                    .deliverCommand(60, "s1", createRelease(11))
                     .deliverCommand(52, "n1", createRelease(11))
                     .assertKeeps(Promise.P4);
         }
@@ -164,6 +165,16 @@ class DevicePromisesTest {
         }
 
         @Test
+        void requiresTheReleaseOfAMovedDeviceWhileItsFormerRegionIsDown() {
+            new HistoryBuilder(200)
+                    .moveDevice(1, "n1", "south")
+                    .curtailDevice()
+                    .addFault(40, ServerStep.CUT_POWER, NORTH_NODES, List.of())
+                    .cancelEvent(50, List.of("south"))
+                    .assertViolates("was sent nothing after the cancel", Promise.P4);
+        }
+
+        @Test
         void failsHistoryThatEndsBeforeAnOnlineDeviceIsSentItsRelease() {
             HistoryBuilder history = createCurtailedHistory(95).cancelEvent(50, ALL_REGIONS);
             assertThat(history.checkHistory().hasPassed()).isFalse();
@@ -181,9 +192,6 @@ class DevicePromisesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "The checker accepts a release that is first sent minutes after the cancel",
-                withExceptions = AssertionError.class)
         void failsHistoryInWhichAnOnlineDeviceIsReleasedFiveMinutesAfterTheCancel() {
             HistoryBuilder history = createCurtailedHistory(400)
                     .cancelEvent(50, ALL_REGIONS)
@@ -193,9 +201,6 @@ class DevicePromisesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "The checker requires only that a release is sent once, and not that it is applied",
-                withExceptions = AssertionError.class)
         void failsHistoryInWhichAnOnlineDeviceNeverAppliesItsRelease() {
             HistoryBuilder history = createCurtailedHistory(400)
                     .cancelEvent(50, ALL_REGIONS)
@@ -221,6 +226,51 @@ class DevicePromisesTest {
                     .addRow(40, "n1", LINK_DOWN)
                     .addRow(190, "n1", LINK_UP)
                     .assertLegal();
+        }
+
+        @Test
+        void countsTheTimeoutFromTheReturnOfAQuorum() {
+            createRestartedHistory()
+                    .deliverCommand(139, "n1", createRelease(11))
+                    .assertKeeps(Promise.P4);
+            createRestartedHistory()
+                    .deliverCommand(141, "n1", createRelease(11))
+                    .assertViolates("was sent nothing", Promise.P4);
+        }
+
+        @Test
+        void requiresTheReleaseThroughTheRestartOfOneNodeAndClockSteps() {
+            createCurtailedHistory(200)
+                    .addFault(20, ServerStep.STEP_CLOCK, NORTH_NODES, List.of())
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addFault(60, ServerStep.RESTART, List.of("north-1"), List.of())
+                    .deliverCommand(112, "n1", createRelease(11))
+                    .assertViolates("was sent nothing", Promise.P4);
+        }
+
+        @Test
+        void requiresTheReleaseWhileAMajorityOfTheListedVotersRuns() {
+            List<String> nodeIds = List.of("north-1", "north-2", "north-3", "north-4", "north-5");
+
+            new HistoryBuilder(200, nodeIds, List.of())
+                    .curtailDevice()
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addFault(51, ServerStep.CUT_POWER, nodeIds.subList(0, 2), List.of())
+                    .assertViolates("was sent nothing", Promise.P4);
+            new HistoryBuilder(200, nodeIds.subList(0, 3), nodeIds.subList(3, 5))
+                    .curtailDevice()
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addFault(51, ServerStep.CUT_POWER, nodeIds.subList(0, 2), List.of())
+                    .assertLegal();
+        }
+
+        /** Every node of the region loses power after the cancel, and is ready again at 80 s. */
+        private static HistoryBuilder createRestartedHistory() {
+            return createCurtailedHistory(200)
+                    .cancelEvent(50, ALL_REGIONS)
+                    .addFault(51, ServerStep.CUT_POWER, NORTH_NODES, List.of())
+                    .addFault(70, ServerStep.RESTART, NORTH_NODES, List.of())
+                    .addFault(80, ServerFaultRecord.SERVER_READY, NORTH_NODES, List.of());
         }
 
         @Test
@@ -332,6 +382,18 @@ class DevicePromisesTest {
         }
 
         @Test
+        void detectsLeasePastAHardEndThatAnAmendHasBroughtForward() {
+            HistoryBuilder history =
+                    createCurtailedHistory(100).setRequestedEnd(200).amendEvent(20, "amend", Outcome.ACKNOWLEDGED, 2);
+
+            history.addReply(21.5, "n1", createCurtailment(10, 700), 20.5)
+                    .addReply(30, "n1", createCurtailment(11, 500), 29)
+                    .assertKeeps(Promise.P5);
+            history.addReply(31, "n1", createCurtailment(10, 700), 30)
+                    .assertViolates("which allow " + toMicros(500), Promise.P5);
+        }
+
+        @Test
         void detectsLeasePastTheHardEnd() {
             createCurtailedHistory(100)
                     .addRow(2900, "s1", TRANSMITTED, createCurtailment(10, HistoryBuilder.HARD_END_SECONDS + 1))
@@ -358,15 +420,21 @@ class DevicePromisesTest {
         }
 
         @Test
-        void acceptsExemptDeviceThatIsOfflineOrLosesItsRelease() {
+        void acceptsExemptDeviceThatIsOffline() {
             createCurtailedHistory(100)
                     .exemptDevice(20, "n1", Outcome.ACKNOWLEDGED)
                     .addRow(30, "n1", LINK_DOWN)
                     .assertLegal();
-            createCurtailedHistory(100)
+        }
+
+        @Test
+        void detectsExemptDeviceThatAppliesItsReleaseLateOrNever() {
+            HistoryBuilder history = createCurtailedHistory(100)
                     .exemptDevice(20, "n1", Outcome.ACKNOWLEDGED)
-                    .addRow(30, "n1", TRANSMITTED, createRelease(11))
-                    .assertKeeps(Promise.P6);
+                    .addRow(30, "n1", TRANSMITTED, createRelease(11));
+
+            history.assertViolates("applied no release", Promise.P6);
+            history.deliverCommand(82, "n1", createRelease(11)).assertViolates("applied no release", Promise.P6);
         }
 
         @Test
@@ -389,7 +457,7 @@ class DevicePromisesTest {
                     .exemptDevice(20, "s1", Outcome.ACKNOWLEDGED)
                     .addRow(19, "s1", TRANSMITTED, createCurtailment(10, 700))
                     .addRow(21.1, "s1", APPLIED, createCurtailment(10, 700))
-                    .addRow(22, "s1", TRANSMITTED, createRelease(11))
+                    .deliverCommand(22, "s1", createRelease(11))
                     .assertViolates("device_id=s1", Promise.P6);
         }
 
@@ -460,6 +528,13 @@ class DevicePromisesTest {
         @Test
         void detectsDeviceOnAnotherFeeder() {
             createScopedHistory("feeder", "north-feeder").assertViolates("feeder=south-feeder", Promise.SCOPE);
+        }
+
+        @Test
+        void detectsDeviceOnAnotherSubstation() {
+            createScopedHistory("substation", "south-substation").assertKeeps(Promise.SCOPE);
+            createScopedHistory("substation", "north-substation")
+                    .assertViolates("substation=south-substation", Promise.SCOPE);
         }
 
         @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.simulator.check.CheckReport.PromiseResult;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.DeviceLogKind;
@@ -24,6 +25,7 @@ import io.gridshed.simulator.history.ServerFaultRecord.Server;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds small histories. Times are seconds from the start of the run, and each request takes one second. */
 final class HistoryBuilder {
@@ -36,10 +38,21 @@ final class HistoryBuilder {
     private static final long START_SECONDS = 1_800_000_000;
 
     private final MemoryHistory history;
+    private int requestedEndSeconds = EVENT_END_SECONDS;
     private int responseHardEndSeconds = HARD_END_SECONDS;
 
     HistoryBuilder(int durationSeconds) {
-        history = new MemoryHistory(new RunRecord(1, "test", 1, 4, toMicros(0), durationSeconds, 60));
+        this(durationSeconds, List.of(), List.of());
+    }
+
+    HistoryBuilder(int durationSeconds, List<String> voterIds, List<String> nonVoterIds) {
+        List<RunRecord.Node> nodes = toServers(
+                        Stream.concat(voterIds.stream(), nonVoterIds.stream()).toList())
+                .stream()
+                .map(server -> new RunRecord.Node(server.nodeId(), server.site(), voterIds.contains(server.nodeId())))
+                .toList();
+        history = new MemoryHistory(
+                new RunRecord(1, "test", 1, 4, toMicros(0), durationSeconds, 60, 0, List.of(), nodes));
         addDevice("n1", "north", false, false);
         addDevice("s1", "south", false, false);
         addDevice("exempt", "north", true, false);
@@ -48,8 +61,11 @@ final class HistoryBuilder {
 
     /** Starts with event E1, acknowledged at 11 s, whose curtailment (1, 10) n1 obeys from 12 s until at most 700 s. */
     static HistoryBuilder createCurtailedHistory(int durationSeconds) {
-        return new HistoryBuilder(durationSeconds)
-                .submitEvent(10)
+        return new HistoryBuilder(durationSeconds).curtailDevice();
+    }
+
+    HistoryBuilder curtailDevice() {
+        return submitEvent(10)
                 .addRound(10.5, "north", 1, "n1")
                 .deliverCommand(12, "n1", createCurtailment(10, 700))
                 .addRow(12, "n1", DeviceLogKind.CURTAILMENT_STARTED);
@@ -74,7 +90,15 @@ final class HistoryBuilder {
     private void addDevice(String deviceId, String region, boolean isExempt, boolean isOptedOut) {
         history.appendRow(
                 HistoryTables.DEVICES,
-                new DeviceRow(deviceId, region, region + "-feeder", "thermostat", isExempt, isOptedOut));
+                new DeviceRow(
+                        deviceId,
+                        region,
+                        region + "-feeder",
+                        "thermostat",
+                        isExempt,
+                        isOptedOut,
+                        "",
+                        region + "-substation"));
     }
 
     HistoryBuilder addRow(double seconds, String deviceId, DeviceLogKind kind) {
@@ -104,6 +128,11 @@ final class HistoryBuilder {
     HistoryBuilder deliverCommand(double seconds, String deviceId, LoggedCommand command) {
         return addRow(seconds, deviceId, DeviceLogKind.TRANSMITTED, command)
                 .addRow(seconds, deviceId, DeviceLogKind.APPLIED, command);
+    }
+
+    HistoryBuilder setRequestedEnd(int seconds) {
+        requestedEndSeconds = seconds;
+        return this;
     }
 
     HistoryBuilder setResponseHardEnd(int seconds) {
@@ -166,7 +195,7 @@ final class HistoryBuilder {
                         hasEvent ? toMicros(10) : null,
                         hasEvent ? toMicros(EVENT_END_SECONDS) : null,
                         hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
-                        toMicros(EVENT_END_SECONDS),
+                        toMicros(requestedEndSeconds),
                         null));
     }
 
@@ -264,7 +293,35 @@ final class HistoryBuilder {
     HistoryBuilder addLateResultRow(int readingCount, int firstInterval) {
         return addRecord(
                 HistoryFile.RESULT_ROWS,
-                new ResultRowRecord("E1", "north", 1, "n1", 10.0, 30L, readingCount, firstInterval));
+                new ResultRowRecord(
+                        "E1",
+                        "north",
+                        1,
+                        "n1",
+                        10.0,
+                        30L,
+                        readingCount,
+                        firstInterval,
+                        /* isControl= */ false,
+                        List.of(new IntervalRange(0, firstInterval))));
+    }
+
+    /** Adds a row of n1 in E1 that claims only the window's offsets from {@code fromOffset} to {@code toOffset}, exclusive. */
+    HistoryBuilder addPartialResultRow(
+            String region, boolean isControl, int fromOffset, int toOffset, long actualWattHours, int readingCount) {
+        return addRecord(
+                HistoryFile.RESULT_ROWS,
+                new ResultRowRecord(
+                        "E1",
+                        region,
+                        1,
+                        "n1",
+                        10.0,
+                        actualWattHours,
+                        readingCount,
+                        0,
+                        isControl,
+                        List.of(new IntervalRange(0, fromOffset), new IntervalRange(toOffset, 3))));
     }
 
     HistoryBuilder acknowledgeReadings(double seconds, int firstInterval, int count, long wattHours) {

@@ -1,10 +1,13 @@
 package io.gridshed.simulator.check;
 
+import static io.gridshed.simulator.check.HistoryBuilder.createCurtailment;
+
 import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promises about readings and result versions. */
 class ResultPromisesTest {
@@ -46,7 +49,7 @@ class ResultPromisesTest {
                     .submitEvent(1)
                     .addRound(30, "north", 1, "n1")
                     .addLateResultRow(2, 1)
-                    .assertViolates("reading_count=2, but 3", Promise.P7);
+                    .assertViolates("excludes the interval", Promise.P7);
         }
 
         @Test
@@ -57,9 +60,6 @@ class ResultPromisesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "The checker requires no reading of a device that another event selected at any time",
-                withExceptions = AssertionError.class)
         void detectsLostReadingOfADeviceThatALaterEventSelects() {
             createMeteredHistory(200)
                     .submitEvent(1)
@@ -81,7 +81,7 @@ class ResultPromisesTest {
         void acceptsRowWithoutReadingAfterTheMove() {
             createMeteredHistory(200)
                     .moveDevice(150, "n1", "south")
-                    .addResultRow("E1", 10, 30, 2)
+                    .addPartialResultRow("north", /* isControl= */ false, 0, 2, 30, 2)
                     .assertKeeps(Promise.P7);
         }
 
@@ -100,6 +100,61 @@ class ResultPromisesTest {
                             List.of("south-1", "south-2", "south-3"))
                     .addResultRow("E1", 10, 30, 2)
                     .assertKeeps(Promise.P7);
+        }
+
+        @Test
+        void detectsLostReadingOfAControl() {
+            createMeteredHistory(200)
+                    .addPartialResultRow("north", /* isControl= */ true, 0, 3, 30, 2)
+                    .assertViolates("reading_count=2, but 3", Promise.P7);
+        }
+
+        @Test
+        void detectsLostReadingInTheRegionToWhichItsDeviceMoved() {
+            createMeteredHistory(200)
+                    .moveDevice(100, "n1", "south")
+                    .readManifest(300, true, "E1", "south", 1, "b", null, 0.01)
+                    .addPartialResultRow("south", /* isControl= */ false, 2, 3, 0, 0)
+                    .assertViolates("reading_count=0, but 1", Promise.P7);
+        }
+
+        @Test
+        void detectsIntervalThatTwoRegionsCount() {
+            createMeteredHistory(200)
+                    .moveDevice(100, "n1", "south")
+                    .readManifest(300, true, "E1", "south", 1, "b", null, 0.01)
+                    .addResultRow("E1", 10, 60, 3)
+                    .addPartialResultRow("south", /* isControl= */ false, 2, 3, 30, 1)
+                    .assertViolates("counts too", Promise.P7);
+        }
+
+        @Test
+        void acceptsExclusionOnlyFromTheIntervalInWhichAnotherEventTakesTheDevice() {
+            createSharedHistory(130)
+                    .addPartialResultRow("north", /* isControl= */ false, 0, 2, 30, 2)
+                    .assertKeeps(Promise.P7);
+            createSharedHistory(130)
+                    .addPartialResultRow("north", /* isControl= */ false, 0, 1, 15, 1)
+                    .assertViolates("excludes the interval", Promise.P7);
+        }
+
+        @Test
+        void detectsCurtailedIntervalThatIsLeftToAnEarlierEvent() {
+            HistoryBuilder history = createSharedHistory(-100)
+                    .deliverCommand(12, "n1", createCurtailment(10, 700))
+                    .addRow(12, "n1", DeviceLogKind.CURTAILMENT_STARTED, createCurtailment(10, 700))
+                    .addRow(180, "n1", DeviceLogKind.CURTAILMENT_ENDED, createCurtailment(10, 700));
+
+            history.addPartialResultRow("north", /* isControl= */ false, 2, 3, 30, 1)
+                    .assertViolates("start_epoch_s=1800000060", Promise.P7);
+        }
+
+        /** E1 selects n1 at 2 s, and E2 at {@code otherSeconds}. */
+        private static HistoryBuilder createSharedHistory(int otherSeconds) {
+            return createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(2, "north", 1, "n1")
+                    .addRound(otherSeconds, "E2", "north", 1, "n1");
         }
 
         @Test
@@ -161,6 +216,7 @@ class ResultPromisesTest {
         @Test
         void detectsRegionalChainThatRestartsAfterARebuild() {
             createTwoVersions()
+                    .addFault(190, ServerFaultRecord.REBUILD_CELL, HistoryBuilder.NORTH_NODES, List.of())
                     .readManifest(200, false, "E1", "north", 1, "c", null, 1)
                     .readManifest(201, false, "E1", "north", 200_000_000, "d", null, 1)
                     .assertViolates(
@@ -169,13 +225,28 @@ class ResultPromisesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "The checker accepts a first regional version of 1,000,000 or more without a rebuild",
-                withExceptions = AssertionError.class)
         void detectsRegionalChainWithoutVersion1InACellThatWasNeverRebuilt() {
             createTwoVersions()
                     .readManifest(200, false, "E1", "north", 200_000_000, "c", null, 1)
                     .assertViolates("previous_manifest_hash=null", Promise.P8);
+        }
+
+        @Test
+        void acceptsSkippedNumbersOnlyAfterARebuild() {
+            HistoryBuilder history = createTwoVersions()
+                    .readManifest(200, false, "E1", "north", 1, "c", null, 1)
+                    .readManifest(201, false, "E1", "north", 200_000_000, "d", "c", 1);
+
+            history.assertViolates("has no rebuild_cell", Promise.P8);
+            history.addFault(190, ServerFaultRecord.REBUILD_CELL, HistoryBuilder.NORTH_NODES, List.of())
+                    .assertKeeps(Promise.P8);
+        }
+
+        @Test
+        void detectsForkAcrossAVersionThatWasNotRead() {
+            createTwoVersions()
+                    .readManifest(200, true, "E1", null, 4, "d", "a", 2)
+                    .assertViolates("previous_manifest_hash=a", Promise.P8);
         }
 
         @Test

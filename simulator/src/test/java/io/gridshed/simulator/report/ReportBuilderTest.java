@@ -60,7 +60,14 @@ class ReportBuilderTest {
         try (var devices = history.createDeviceTable()) {
             IntStream.range(0, 200)
                     .forEach(device -> devices.addRow(new DeviceRow(
-                            "d" + device, "north", "f", "battery", false, false, device < 150 ? "cable" : "cellular")));
+                            "d" + device,
+                            "north",
+                            "f",
+                            "battery",
+                            false,
+                            false,
+                            device < 150 ? "cable" : "cellular",
+                            "")));
         }
     }
 

@@ -139,7 +139,8 @@ public final class Population {
                 getType(device).getExternalName(),
                 isExempt(device),
                 isOptedOut(device),
-                getLinkClass(device).name());
+                getLinkClass(device).name(),
+                getFeeder(device).substation());
     }
 
     public List<String> listDeviceIds(IntPredicate filter) {
