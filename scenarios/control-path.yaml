@@ -25,7 +25,7 @@ network:
   device_outages: {rate_per_h: 0.1, duration_s: {median: 30, p99: 600}}
   center_region_round_trip_ms: {north: 10, south: 20, east: 30, west: 40}
   intra_site_round_trip_ms: 1
-promises: [p1, p2]
+promises: [p1, p2, p4]
 timeline:
   - {at_s: 5, action: submit_event, event_id: first, scope: all, target_mw: 450, end_at_s: 3620}
   - {at_s: 10, action: cancel_event, event_id: first}

@@ -15,7 +15,7 @@ telemetry: {interval_s: 60, history_h: 1}
 network:
   device_links:
     - {class: home, fraction: 1.0, loss: 0.05, duplication: 0.02, delay_ms: {median: 40, p99: 400}, uplink_kbit_s: 1000}
-promises: [p1, p2, p3, p4, p5, p6, p7, p8, p9]
+promises: [p1, p2, p3, p4, p5, p6, p7, p8, p9, p10]
 timeline:
   - {at_s: 1, action: submit_event, event_id: E1, scope: all, target_mw: 2, end_at_s: 3600, expected_response: acknowledged}
   - {at_s: 10, action: partition_link, from: {region: north}, to: center, direction: both}

@@ -35,7 +35,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
-promises: [p1, p2, p3, p4, p5, p6, p7, p8]
+promises: [p1, p2, p3, p4, p5, p6, p7, p8, p9, p10]
 timeline:
   # Leaders fail during a first round, a cancel and an amend.
   - {at_s: 8, action: submit_event, event_id: E1, scope: all, target_mw: 400, end_at_s: 3608, retry_until_s: 30}

@@ -33,7 +33,7 @@ clocks:
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
 random_faults: {start_s: 10, end_s: 400, mean_gap_s: 20}
-promises: [p1, p2, p3, p4, p5, p6, p7, p8]
+promises: [p1, p2, p3, p4, p5, p6, p7, p8, p9, p10]
 timeline:
   - {at_s: 5, action: submit_event, event_id: E1, scope: all, target_mw: 8, end_at_s: 3600, retry_until_s: 60}
   - {at_s: 50, action: amend_event, event_id: E1, target_mw: 16, retry_until_s: 80}
@@ -45,4 +45,8 @@ timeline:
   - {at_s: 290, action: request_results, event_id: E1}
   - {at_s: 330, action: cancel_event, event_id: E3, retry_until_s: 440}
   - {at_s: 350, action: read_result_versions, event_id: all}
+  # The drawn faults need not cut off a region, so this does.
+  - {at_s: 410, action: submit_event, event_id: E4, scope: {region: west}, target_mw: 1, end_at_s: 455, restore_window_s: 1, retry_until_s: 430}
+  - {at_s: 435, action: partition_link, from: {region: west}, to: center, direction: both, duration_s: 20}
+  - {at_s: 437, action: submit_event, event_id: E5, scope: {region: west}, target_mw: 1, end_at_s: 3600, expected_response: refused}
   - {at_s: 470, action: request_results, event_id: all}

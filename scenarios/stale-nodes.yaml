@@ -35,7 +35,7 @@ clocks:
     - {fraction: 0.95, offset_s: [-5, 5]}
     - {fraction: 0.05, offset_s: [-1800, 1800]}
   server_offset_ms_max: 100
-promises: [p1, p2, p3, p4, p5, p6, p7, p8]
+promises: [p1, p2, p3, p4, p5, p6, p7, p8, p9, p10]
 timeline:
   # Devices return and a leader pauses during a first round. Another leader pauses during a cancel.
   - {at_s: 0, action: disconnect_devices, devices: {fraction: 0.08}, mode: silent, backlog_h: 2, save_as: returning}
@@ -78,7 +78,7 @@ timeline:
   - {at_s: 118.1, action: pause_server, servers: {region: east, role: all}, save_as: east_cell}
   - {at_s: 131, action: resume_server, servers: east_cell}
   - {at_s: 140, action: step_clock, servers: {region: north, role: all}, offset_s: -1200}
-  - {at_s: 150, action: request_results, event_id: E1}
+  - {at_s: 150, action: request_results, event_id: E1, retry_until_s: 190}
   - {at_s: 155, action: replay_request, original_at_s: 85}
   - {at_s: 165, action: amend_event, event_id: E2, target_mw: 400, retry_until_s: 180}
   - {at_s: 170, action: reconnect_devices, devices: late, spread_s: 5}
@@ -101,5 +101,5 @@ timeline:
   - {at_s: 207, action: restart_server, servers: {node: east-3}, disk: old}
   - {at_s: 262, action: release_messages, messages: copies, order: shuffled}
   - {at_s: 275, action: replay_request, original_at_s: 165}
-  - {at_s: 280, action: request_results, event_id: E1}
+  - {at_s: 280, action: request_results, event_id: E1, retry_until_s: 320}
   - {at_s: 322, action: read_result_versions, event_id: E1}

@@ -18,6 +18,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -69,8 +71,9 @@ class BatchSocketTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void repliesFromAnAddressThatNoInterfaceLists() throws IOException {
-        assumeTrue(SocketProvider.getDefault() == SocketProvider.LINUX);
+        assertThat(SocketProvider.getDefault()).isEqualTo(SocketProvider.LINUX);
         try (BatchSocket dualStack = bindSocket(SocketProvider.LINUX, WILDCARD);
                 BatchSocket ipv4Only = LinuxSocket.bindSocket(
                         NativeBuffer.AF_INET, WILDCARD, false, new LocalAddressTable(), () -> nowNanos)) {
@@ -100,8 +103,9 @@ class BatchSocketTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void checksTheDeadlineAtTheSystemCall() throws IOException {
-        assumeTrue(SocketProvider.getDefault() == SocketProvider.LINUX);
+        assertThat(SocketProvider.getDefault()).isEqualTo(SocketProvider.LINUX);
         try (BatchSocket socket = bindSocket(SocketProvider.LINUX, LOOPBACK);
                 DatagramSocket peer = openPeer("127.0.0.1")) {
             sendPayload(socket, "01", getAddress(peer), DEADLINE_NANOS);

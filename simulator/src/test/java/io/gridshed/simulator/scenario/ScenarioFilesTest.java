@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScenarioFilesTest {
     private static final Path SCENARIO_DIRECTORY = Path.of("..", "scenarios");
@@ -49,10 +48,6 @@ class ScenarioFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "long-cut-off does not claim P10, and the three scenarios for all promises claim neither P9 nor P10",
-            withExceptions = AssertionError.class)
     void claimsEveryPromiseThatTheGuaranteesListForAScenario() throws IOException {
         var rowPattern = Pattern.compile("scenario run scenarios/(\\S+) [^|]*\\| ([^|]+) \\|");
         List<MatchResult> rows = rowPattern
