@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Draws events, amends and cancels. */
 final class EventRequests extends RequestSource {
@@ -74,9 +75,15 @@ final class EventRequests extends RequestSource {
     }
 
     void amendEvent() {
-        String eventId = chooseRecentEventId();
-        var request = new AmendRequest(
-                drawTargetMegawatts(), random.nextBoolean() ? drawEnd() : null, null, /* confirm= */ true);
+        amendEvent(chooseRecentEventId(), random.nextBoolean() ? drawEnd() : null);
+    }
+
+    void extendEvent(String eventId) {
+        amendEvent(eventId, drawEnd());
+    }
+
+    private void amendEvent(String eventId, @Nullable Instant end) {
+        var request = new AmendRequest(drawTargetMegawatts(), end, null, /* confirm= */ true);
         SimulatedOperator.Change change = operator.sendChange(
                 Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null).withRequestedEnd(request.end()),
                 CENTER,
@@ -162,6 +169,11 @@ final class EventRequests extends RequestSource {
                 checkHardEnd(site, event);
             }
         });
+    }
+
+    /** Returns false for an event of the OpenADR server. */
+    boolean isOwnEvent(String eventId) {
+        return submittedEventIds.contains(eventId);
     }
 
     private Instant drawEnd() {

@@ -33,6 +33,12 @@ final class ExemptionRequests extends RequestSource {
         model.exemptions.addExemption(change.operation, request);
     }
 
+    /** Adds an exemption of a home that is never removed. */
+    void exemptHome(String homeId) {
+        var request = new ExemptionRequest(ExemptionKind.EXEMPTION, null, List.of(homeId), createReason(), null, null);
+        model.exemptions.addExemption(sendRequest("exempt_home", CENTER, request, null).operation, request);
+    }
+
     void addRemovableExemption() {
         addExemption(chooseSite(0.4), null);
     }

@@ -7,9 +7,11 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
@@ -43,6 +45,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     void recordRounds(String region) {
         RegionStateMachine state = cluster.getCellState(region);
         for (RegionEvent event : state.getEvents()) {
+            checkRevisions(region, event);
             for (EventRound round : event.rounds()) {
                 AssignmentChange change = round.change();
                 context.history()
@@ -101,6 +104,22 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                                 HistoryFile.RESULT_ROWS,
                                 new ResultRowRecord(
                                         versionId, ALL_READINGS, 1, home.deviceId, null, wattHours, holders.size()));
+            }
+        }
+    }
+
+    /** An event that has reached its end takes no later one, which would curtail its devices again. */
+    private void checkRevisions(String region, RegionEvent event) {
+        for (int index = 1; index < event.revisions().size(); index++) {
+            long endMillis = event.revisions().get(index - 1).spec().getEndMillis();
+            EventRevision revision = event.revisions().get(index);
+            if (revision.cancelMillis() == 0 && revision.spec().getEndMillis() > endMillis) {
+                context.observer()
+                        .checkModelCase(
+                                Promise.P5,
+                                revision.timeMillis() < endMillis,
+                                () -> "region=%s extended event_id=%s at time_ms=%d, after its end_ms=%d"
+                                        .formatted(region, event.getEventId(), revision.timeMillis(), endMillis));
             }
         }
     }

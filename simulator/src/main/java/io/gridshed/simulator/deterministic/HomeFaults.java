@@ -46,6 +46,17 @@ final class HomeFaults {
         impairLink(home, new Impairment(1, 0, null));
     }
 
+    /** Gives {@code home} the {@code impairment} for {@code durationMicros}, unless its link has a fault already. */
+    void impairLink(SimulatedHome home, Impairment impairment, long durationMicros) {
+        if (home.getImpairment().equals(Impairment.NONE)) {
+            home.setImpairment(impairment);
+            context.queue()
+                    .scheduleTask(
+                            Math.min(durationMicros, context.getRemainingFaultMicros()),
+                            () -> home.setImpairment(Impairment.NONE));
+        }
+    }
+
     private void rebootDevice(SimulatedHome home) {
         if (home.hasPower()) {
             home.cutPower();
@@ -54,10 +65,6 @@ final class HomeFaults {
     }
 
     private void impairLink(SimulatedHome home, Impairment impairment) {
-        if (home.getImpairment().equals(Impairment.NONE)) {
-            home.setImpairment(impairment);
-            context.scheduleRecovery(
-                    5 * EventQueue.SECOND, context.getMaxOutageMicros(), () -> home.setImpairment(Impairment.NONE));
-        }
+        impairLink(home, impairment, random.drawLogUniform(5 * EventQueue.SECOND, context.getMaxOutageMicros()));
     }
 }

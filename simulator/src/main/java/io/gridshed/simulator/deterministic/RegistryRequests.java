@@ -75,6 +75,13 @@ final class RegistryRequests extends RequestSource {
         importUntilCommitted(rows);
     }
 
+    void importIntoHome(SimulatedHome home, String homeId) {
+        findRegion(home)
+                .ifPresent(region -> importRows(
+                        Map.of(home.deviceId, Map.of(RegistryModel.REGION, region, RegistryModel.HOME_ID, homeId)),
+                        _ -> {}));
+    }
+
     /** Imports one column for one or two devices. */
     void updateDevices() {
         String column = random.chooseItem(List.of(RegistryModel.HOME_ID, RegistryModel.HOME_ID, SUBSTATION, PROGRAM));

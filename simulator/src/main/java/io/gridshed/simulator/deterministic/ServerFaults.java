@@ -137,6 +137,31 @@ final class ServerFaults {
                 .toList();
     }
 
+    void cutSitePower(String site, long durationMicros) {
+        stopSite(site, durationMicros, SimulatedServer::cutPower, SimulatedServer::startProcess);
+    }
+
+    void pauseSite(String site, long durationMicros) {
+        stopSite(site, durationMicros, SimulatedServer::pauseProcess, SimulatedServer::resumeProcess);
+    }
+
+    /** Leaves out the nodes that have another fault. */
+    private void stopSite(
+            String site,
+            long durationMicros,
+            Consumer<SimulatedServer<?>> fault,
+            Consumer<SimulatedServer<?>> recovery) {
+        for (SimulatedServer<?> server : cluster.getSite(site)) {
+            if (!server.isFaulty()) {
+                fault.accept(server);
+                context.queue()
+                        .scheduleTask(
+                                Math.min(durationMicros, context.getRemainingFaultMicros()),
+                                () -> recovery.accept(server));
+            }
+        }
+    }
+
     private void cutSitePower(String site) {
         cluster.getSite(site).forEach(this::crashServer);
         if (random.nextBoolean()) {

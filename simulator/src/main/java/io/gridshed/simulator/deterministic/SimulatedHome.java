@@ -24,6 +24,7 @@ import io.gridshed.simulator.history.DeviceLogKind;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One device that runs the production agent, with its clock, its power and its link. */
@@ -55,6 +56,7 @@ final class SimulatedHome extends HomeHardware {
     private long commandedMillis;
     private long wakeUpMicros = Long.MAX_VALUE;
     private boolean isRecordedAsOnline = true;
+    private Runnable curtailmentListener = () -> {};
 
     SimulatedHome(
             SimulationContext context,
@@ -100,6 +102,21 @@ final class SimulatedHome extends HomeHardware {
     void setImpairment(HomeNetwork.Impairment newImpairment) {
         impairment = newImpairment;
         recordLinkState();
+    }
+
+    /** Runs {@code listener} once, when a node has written the next curtailment and before the link delays it. */
+    void awaitCurtailment(Runnable listener) {
+        curtailmentListener = listener;
+    }
+
+    /** Returns the site of the bootstrap nodes, if another region has sent the running curtailment. */
+    Optional<String> findFormerRegion() {
+        String site = cluster.getCellProgram(
+                        credentials.bootstrapNodes().getNodes().getFirst())
+                .getProcess()
+                .getHost()
+                .getSite();
+        return Optional.of(site).filter(_ -> isCurtailed() && !site.equals(commandingRegion));
     }
 
     void bootDevice() {
@@ -179,6 +196,9 @@ final class SimulatedHome extends HomeHardware {
                                 deviceId,
                                 command.state().eventId(),
                                 sender.getSite()));
+                Runnable listener = curtailmentListener;
+                curtailmentListener = () -> {};
+                listener.run();
             }
             context.observer().writeTrace(() -> sender.getId() + " sends to " + deviceId + ": " + command);
             recordRow(

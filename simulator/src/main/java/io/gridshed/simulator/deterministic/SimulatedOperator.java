@@ -218,7 +218,7 @@ final class SimulatedOperator {
             }
             change.isAbandoned = true;
             boolean isKept = change.operation.isAtCenter()
-                    ? change.operation.isAcknowledged()
+                    ? change.operation.isAcknowledged() || isCancelInEffect(change)
                     : change.localActionSequence
                             <= cluster.readCenterState(
                                     state -> state.getCells().getCell(site).getLocalActionSequence());
@@ -237,6 +237,13 @@ final class SimulatedOperator {
                                                 createUnknownOutcome(""))));
             }
         }
+    }
+
+    /** A pending cancel holds in the regions that it has reached, and a restored center recovers it from them. */
+    private static boolean isCancelInEffect(Change change) {
+        return change.description.action().equals(OperatorRecord.CANCEL_EVENT)
+                && change.records.stream()
+                        .anyMatch(record -> !record.effectiveRegions().isEmpty());
     }
 
     private void scheduleStep(String description, long maxDelayMicros, Runnable step) {

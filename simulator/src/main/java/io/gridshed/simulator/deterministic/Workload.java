@@ -18,9 +18,11 @@ final class Workload extends RequestSource {
     private final MedicalListRequests medicalLists;
     private final OpenAdrRequests openAdr;
     private final SiteRecovery recovery;
+    private final Dependencies dependencies;
 
     Workload(Dependencies dependencies) {
         super(dependencies);
+        this.dependencies = dependencies;
         events = new EventRequests(dependencies);
         registry = new RegistryRequests(dependencies);
         results = new ResultRequests(dependencies);
@@ -64,6 +66,12 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.4, 12, openAdr::sendRequest);
         repeatInSomeSeeds(0.8, 6, recovery::createBackup);
         repeatInSomeSeeds(0.5, 4, recovery::loseSite);
+        var races = new RaceSequences(dependencies, events, registry, exemptions, homeFaults, serverFaults);
+        repeatInSomeSeeds(0.2, 6, races::extendEventDuringOutage);
+        repeatInSomeSeeds(0.2, 12, races::cancelWhileFormerRegionIsDown);
+        if (random.drawBoolean(0.2)) {
+            races.importIntoExemptHome();
+        }
         if (context.parameters().hasResults()) {
             repeatInSomeSeeds(0.5, 10, results::correctReading);
             repeatInSomeSeeds(0.5, 8, results::importReadings);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What is cancelled: a cancel is final in each region where it is in effect, also for the event's replacements. */
 public final class EventModel {
@@ -21,11 +22,15 @@ public final class EventModel {
         ends.computeIfAbsent(eventId, _ -> new Register<>(end)).addWrite(operation, end);
     }
 
-    /** Returns whether an event that no cancel has named may have {@code end} at {@code nowMicros}. */
+    /** Returns whether the event may have {@code end} at {@code nowMicros}. A cancel can bring the end forward, but never extends it. */
     public boolean isPossibleEnd(String eventId, Instant end, long nowMicros) {
         Register<Instant> register = requireNonNull(ends.get(eventId));
-        return cancels.stream().anyMatch(cancel -> cancel.eventId().equals(eventId))
-                || register.findCommittedValues(nowMicros, nowMicros).contains(end);
+        Set<Instant> values = register.findCommittedValues(nowMicros, nowMicros);
+        return values.contains(end)
+                || (values.stream().anyMatch(end::isBefore)
+                        && cancels.stream()
+                                .anyMatch(cancel -> cancel.eventId().equals(eventId)
+                                        && !cancel.operation().isRefused()));
     }
 
     public void addCancel(Operation operation, String eventId, boolean coversReplacements) {

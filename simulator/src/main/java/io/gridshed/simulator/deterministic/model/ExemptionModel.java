@@ -21,8 +21,8 @@ public final class ExemptionModel {
      */
     public record Entry(Operation operation, ExemptionRequest request, List<Operation> removals, boolean isListRow) {}
 
-    /** Exceeds the error of the servers' time. */
-    private static final long EXPIRY_MARGIN_MICROS = 2_000_000;
+    /** The error of region time that the device protocol allows. */
+    private static final long EXPIRY_MARGIN_MICROS = 1_000_000;
 
     private final RegistryModel registry;
     private final EventModel events;

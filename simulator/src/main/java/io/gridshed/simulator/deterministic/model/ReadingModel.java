@@ -1,7 +1,6 @@
 package io.gridshed.simulator.deterministic.model;
 
 import com.google.common.collect.Maps;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,7 +46,8 @@ public final class ReadingModel {
 
     /** Returns false if no log can hold the reading yet. That of a moved device may be in an outbox. */
     public boolean mayBeCommitted(Key key, int wattHours) {
-        return !isStable(key.deviceId()) || committedValues.contains(new CommittedValue(key.startMillis(), wattHours));
+        return mayHaveMoved(key.deviceId())
+                || committedValues.contains(new CommittedValue(key.startMillis(), wattHours));
     }
 
     public void addCorrection(Operation operation, Key key, int wattHours) {
@@ -77,23 +77,26 @@ public final class ReadingModel {
     public boolean isPossibleValue(Key key, int wattHours, long fromMicros, long toMicros) {
         Upload upload = uploads.get(key);
         Set<Optional<Integer>> values =
-                getCorrections(key).findCommittedValues(isStable(key.deviceId()) ? fromMicros : 0, toMicros);
+                getCorrections(key).findCommittedValues(mayPrecedeRebuild(key) ? 0 : fromMicros, toMicros);
         return values.contains(Optional.of(wattHours))
                 || (values.contains(Optional.empty()) && (upload == null || upload.wattHours() == wattHours));
     }
 
-    /** Returns whether one cell has owned the device throughout the run. */
-    boolean isStable(String deviceId) {
-        Set<String> regions = registry.findRegions(deviceId);
-        return regions.size() == 1 && Collections.disjoint(regions, rebuildMicrosByRegion.keySet());
+    /** Returns whether the device may have been moved or removed, after which an outbox may hold its readings. */
+    boolean mayHaveMoved(String deviceId) {
+        return registry.findRegions(deviceId).size() > 1;
+    }
+
+    /** Returns whether a lost cell may have held the commands or corrections of the interval. */
+    boolean mayPrecedeRebuild(Key key) {
+        return registry.findRegions(key.deviceId()).stream()
+                .anyMatch(region -> key.startMillis() * 1000 < rebuildMicrosByRegion.getOrDefault(region, 0L));
     }
 
     private boolean mayBeLost(Key key, Upload upload) {
-        Set<String> regions = registry.findRegions(key.deviceId());
-        // A lost cell also knew when it owned a device that has moved.
-        long storedMicros =
-                regions.size() == 1 ? upload.acknowledgedMicros() - MAX_REPLY_DELAY_MICROS : key.startMillis() * 1000;
-        return regions.stream().anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L));
+        long storedMicros = upload.acknowledgedMicros() - MAX_REPLY_DELAY_MICROS;
+        return registry.findRegions(key.deviceId()).stream()
+                .anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L));
     }
 
     private Register<Optional<Integer>> getCorrections(Key key) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Which interval counts where: a version never changes, and an interval of a device counts for at most one event. */
@@ -34,18 +35,21 @@ public final class ResultModel {
      * @param creditedKeys those of {@code windowKeys} that count for the event
      * @param paidKeys those of {@code creditedKeys} that are not in a ramp
      * @param commandedKeys those in the window in which the event commanded the device throughout
+     * @param missingKeys those of {@code windowKeys} that are not excluded and have no reading
      */
     private record Content(
             Set<ReadingModel.Key> windowKeys,
             Set<ReadingModel.Key> creditedKeys,
             Set<ReadingModel.Key> paidKeys,
-            Set<ReadingModel.Key> commandedKeys) {}
+            Set<ReadingModel.Key> commandedKeys,
+            Set<ReadingModel.Key> missingKeys) {}
 
     private final ReadingModel readings;
     private final ModelReport report;
     private final Map<Version, String> hashes = new HashMap<>();
     private final Map<Version, Long> firstReadMicros = new LinkedHashMap<>();
     private final Map<Version, Content> contents = new HashMap<>();
+    private final Set<String> lostSites = new HashSet<>();
 
     ResultModel(ReadingModel readings, ModelReport report) {
         this.readings = readings;
@@ -68,8 +72,9 @@ public final class ResultModel {
                     () -> version + " has two contents");
             report.checkCase(
                     Promise.P8,
-                    version.number() > previousNumber + 1
-                            || published.manifest().previousHash().equals(previousHash),
+                    version.number() == previousNumber + 1
+                            ? published.manifest().previousHash().equals(previousHash)
+                            : version.number() > previousNumber && lostSites.contains(chain.site()),
                     () -> version + " does not name the hash of its predecessor");
             previousHash = published.hash();
             previousNumber = version.number();
@@ -83,6 +88,7 @@ public final class ResultModel {
 
     /** Lets the versions of a lost site disappear. Their numbers must not be used again. */
     public void forgetVersions(String site) {
+        lostSites.add(site);
         firstReadMicros.keySet().removeIf(version -> version.chain().site().equals(site));
     }
 
@@ -94,7 +100,12 @@ public final class ResultModel {
     public void checkRows(
             RegionalManifest manifest, ResultResponses.Evidence evidence, long requestedMicros, long nowMicros) {
         Version version = identifyVersion(manifest);
-        var content = new Content(new LinkedHashSet<>(), new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>());
+        var content = new Content(
+                new LinkedHashSet<>(),
+                new LinkedHashSet<>(),
+                new HashSet<>(),
+                new LinkedHashSet<>(),
+                new LinkedHashSet<>());
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
@@ -129,12 +140,14 @@ public final class ResultModel {
                             readings.isPossibleValue(key, wattHours, requestedMicros, nowMicros),
                             () -> version + " has the wrong energy_wh=" + wattHours + " for " + key);
                 } else {
+                    content.missingKeys().add(key);
+                    // A moved device's reading may be in an outbox. The settlement checks it.
                     ReadingModel.Upload upload = readings.getDurableUploads().get(key);
                     report.checkCase(
                             Promise.P7,
                             upload == null
                                     || upload.acknowledgedMicros() >= requestedMicros
-                                    || !readings.isStable(key.deviceId()),
+                                    || readings.mayHaveMoved(key.deviceId()),
                             () -> version + " lacks the acknowledged reading " + key);
                 }
             }
@@ -155,13 +168,17 @@ public final class ResultModel {
                 report.checkCase(Promise.P7, other == null, () -> key + " counts in both " + other + " and " + version);
             }
         });
+        settled.forEach((version, content) -> content.missingKeys()
+                .forEach(key -> report.checkCase(
+                        Promise.P7,
+                        findUpload(key, requestedMicros).isEmpty(),
+                        () -> version + " lacks the acknowledged reading " + key)));
         settled.forEach((version, content) -> {
             for (ReadingModel.Key key : content.windowKeys()) {
-                ReadingModel.Upload upload = readings.getDurableUploads().get(key);
-                if (upload != null
-                        && version.chain().eventId().equals(upload.eventId())
-                        && upload.acknowledgedMicros() < requestedMicros
-                        && readings.isStable(key.deviceId())) {
+                if (findUpload(key, requestedMicros)
+                                .filter(upload -> version.chain().eventId().equals(upload.eventId()))
+                                .isPresent()
+                        && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,
                             owners.containsKey(key),
@@ -171,10 +188,7 @@ public final class ResultModel {
         });
         settled.forEach((version, content) -> {
             for (ReadingModel.Key key : content.commandedKeys()) {
-                ReadingModel.Upload upload = readings.getDurableUploads().get(key);
-                if (upload != null
-                        && upload.acknowledgedMicros() < requestedMicros
-                        && readings.isStable(key.deviceId())) {
+                if (findUpload(key, requestedMicros).isPresent() && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,
                             settled.values().stream()
@@ -184,6 +198,11 @@ public final class ResultModel {
                 }
             }
         });
+    }
+
+    private Optional<ReadingModel.Upload> findUpload(ReadingModel.Key key, long beforeMicros) {
+        return Optional.ofNullable(readings.getDurableUploads().get(key))
+                .filter(upload -> upload.acknowledgedMicros() < beforeMicros);
     }
 
     /** Returns whether the last command of {@code device} before {@code endMillis} is a curtailment, given by {@code startMillis}. */
