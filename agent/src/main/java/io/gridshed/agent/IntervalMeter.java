@@ -11,6 +11,12 @@ final class IntervalMeter {
     /** A slower exchange locates region time too vaguely to improve an existing estimate. */
     private static final long MAX_ROUND_TRIP_MILLIS = 2_000;
 
+    /** Region time that is further behind the recorded intervals was reset. After a smaller step, the meter waits for it. */
+    private static final long MIN_RESET_MILLIS = 3_600_000;
+
+    /** How long syncs must show a reset, so that one node with an old time cannot make the device delete readings. */
+    private static final long RESET_CONFIRMATION_MILLIS = 300_000;
+
     private static final long UNSET = Long.MIN_VALUE;
     private static final int JOULES_PER_WATT_HOUR = 3600;
 
@@ -25,6 +31,9 @@ final class IntervalMeter {
 
     /** The rounded total at the previous boundary. Rounding totals, not differences, loses no energy. */
     private long startWattHours = UNSET;
+
+    /** The monotonic time since which every sync has shown a reset. */
+    private long resetSinceMillis = UNSET;
 
     private long advancedUntilMillis;
     private int curtailedMillis;
@@ -58,11 +67,28 @@ final class IntervalMeter {
                 ? boundaryMillis != UNSET && estimateMillis < boundaryMillis + toleranceMillis
                 : Math.abs(nowMillis + offsetMillis - estimateMillis) <= toleranceMillis;
         offsetMillis = estimateMillis - nowMillis;
-        if (!isContinuous) {
+        if (rewindAfterReset(estimateMillis, nowMillis) || !isContinuous) {
             long earliestMillis = Math.max(estimateMillis, platform.getRecordedUntilMillis());
             boundaryMillis = Math.ceilDiv(earliestMillis, intervalMillis) * intervalMillis;
             startWattHours = UNSET;
         }
+    }
+
+    /** Returns whether the readings of the wrong time were deleted, so that their intervals can be recorded. */
+    private boolean rewindAfterReset(long regionTimeMillis, long nowMillis) {
+        if (platform.getRecordedUntilMillis() - regionTimeMillis <= MIN_RESET_MILLIS) {
+            resetSinceMillis = UNSET;
+            return false;
+        }
+        if (resetSinceMillis == UNSET) {
+            resetSinceMillis = nowMillis;
+        }
+        if (nowMillis - resetSinceMillis < RESET_CONFIRMATION_MILLIS) {
+            return false;
+        }
+        resetSinceMillis = UNSET;
+        platform.rewindReadings(Math.ceilDiv(regionTimeMillis, intervalMillis) * intervalMillis);
+        return true;
     }
 
     /** Records the intervals that have ended. {@code shadow} has not changed since the previous call. */

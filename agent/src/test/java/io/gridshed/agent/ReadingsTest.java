@@ -9,7 +9,6 @@ import io.gridshed.protocol.message.UploadCredit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadingsTest extends AgentTestBase {
     private static final long GRID_MILLIS = TestNetwork.START_MILLIS - 10_000;
@@ -151,8 +150,6 @@ class ReadingsTest extends AgentTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            "The agent records no interval before the newest that it has recorded, also after region time is reset")
     void recordsReadingsAfterRegionTimeReturnsFromTheNextDay() {
         region.clockOffsetMillis = 86_400_000;
         connectHome();
@@ -161,5 +158,18 @@ class ReadingsTest extends AgentTestBase {
         network.runFor(900_000);
 
         assertThat(region.storedReadings).anyMatch(reading -> reading.intervalStartMillis() < GRID_MILLIS + 3_600_000);
+        assertThat(region.storedReadings).allMatch(reading -> reading.energyWattHours() == INTERVAL_WATT_HOURS);
+    }
+
+    @Test
+    void reusesNoIntervalAfterBriefRepliesWithTheTimeOfThePreviousDay() {
+        connectHome();
+        network.runFor(900_000);
+        region.clockOffsetMillis = -86_400_000;
+        network.runFor(200_000);
+        region.clockOffsetMillis = 0;
+        network.runFor(900_000);
+
+        assertThat(region.storedReadings).allMatch(reading -> reading.intervalStartMillis() >= GRID_MILLIS);
     }
 }

@@ -34,6 +34,12 @@ public abstract class MemoryStorage implements DurableStorage, ReadingBuffer {
     }
 
     @Override
+    public void rewindReadings(long timeMillis) {
+        readings.removeIf(reading -> reading.intervalStartMillis() >= timeMillis);
+        recordedUntilMillis = timeMillis;
+    }
+
+    @Override
     public void appendReading(Reading reading) {
         if (reading.intervalStartMillis() < recordedUntilMillis) {
             throw new IllegalArgumentException("intervalStartMillis=" + reading.intervalStartMillis()

@@ -9,9 +9,15 @@ public interface ReadingBuffer {
 
     /**
      * Returns the end of the newest interval ever appended, acknowledged or not, or 0. The agent appends no earlier
-     * interval, so that none is used twice after a reboot or a clock correction.
+     * interval, so that none is used twice after a reboot or a small clock correction.
      */
     long getRecordedUntilMillis();
+
+    /**
+     * Deletes the readings that start at or after {@code timeMillis}, and lowers {@link #getRecordedUntilMillis} to that time. The agent
+     * calls this after region time was reset from far ahead.
+     */
+    void rewindReadings(long timeMillis);
 
     void appendReading(Reading reading);
 

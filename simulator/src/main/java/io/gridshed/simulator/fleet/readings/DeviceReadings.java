@@ -79,6 +79,13 @@ public final class DeviceReadings {
         return context.toStartMillis(recordedUntilInterval);
     }
 
+    public void rewindReadings(long timeMillis) {
+        recordedUntilInterval = context.toInterval(timeMillis);
+        metered.removeRange(metered.findPosition(recordedUntilInterval), metered.getCount());
+        keptCount = Math.min(keptCount, metered.getCount());
+        resend = null;
+    }
+
     public void appendReading(Reading reading) {
         if (metered.getCount() == context.getCapacity()) {
             metered.removeRange(0, 1);

@@ -110,6 +110,11 @@ abstract class DeviceHardware implements DevicePlatform {
     }
 
     @Override
+    public final void rewindReadings(long timeMillis) {
+        readings.rewindReadings(timeMillis);
+    }
+
+    @Override
     public final void appendReading(Reading reading) {
         readings.appendReading(reading);
     }
