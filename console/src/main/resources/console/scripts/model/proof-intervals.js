@@ -6,6 +6,7 @@ const READING_FLAGS = [
   [2, "Conflict"],
   [IMPOSSIBLE_FLAG, "Impossible"],
   [8, "Corrected"],
+  [16, "Split"],
 ];
 
 /**

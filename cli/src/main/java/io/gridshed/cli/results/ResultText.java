@@ -148,6 +148,9 @@ public final class ResultText {
         if ((flags & ReadingFlags.CORRECTED) != 0) {
             names.add("corrected");
         }
+        if ((flags & ReadingFlags.SPLIT) != 0) {
+            names.add("split");
+        }
         return names.toString();
     }
 }

@@ -61,7 +61,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against a center and a region of one node each. Each test has its own device. */
 class ReadingsCommandTest {
@@ -258,8 +257,6 @@ class ReadingsCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "The parts of a split row are stored as measured readings, so a result that loses shed to the split has no flag")
     void flagsTheReadingsOfASplitRow() throws IOException {
         Instant start = START.minus(Duration.ofDays(6));
         sendFile(HEADER + "e,%s,3600,1200\n".formatted(start), "readings", "import");
@@ -274,7 +271,7 @@ class ReadingsCommandTest {
                         start.toEpochMilli(),
                         start.plusSeconds(300).toEpochMilli()));
 
-        assertThat(block.getFlags(device, 0)).isNotEqualTo(ReadingFlags.PRESENT);
+        assertThat(block.getFlags(device, 0)).isEqualTo(ReadingFlags.PRESENT | ReadingFlags.SPLIT);
     }
 
     @Test

@@ -33,6 +33,9 @@ public interface DeviceRegistry {
     /** Returns the time of this region's last adoption of the device, or 0 if it never adopted it. */
     long getLastAdoptionMillis(int deviceIndex);
 
+    /** Returns the adoption with which the ownership at {@code timeMillis} began, or 0 if there is none. */
+    long getAdoptionMillis(int deviceIndex, long timeMillis);
+
     /** Returns when the region released the device, or {@link Long#MAX_VALUE} while it owns it. */
     long getOwnershipEndMillis(int deviceIndex);
 

@@ -60,6 +60,15 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public long getAdoptionMillis(int deviceIndex, long timeMillis) {
+        List<Long> passed = table.get().findOwnership(deviceIndex).stream()
+                .flatMap(ownership -> ownership.getBoundaryMillisList().stream())
+                .filter(boundaryMillis -> boundaryMillis <= timeMillis)
+                .toList();
+        return passed.size() % 2 == 1 ? passed.getLast() : 0;
+    }
+
+    @Override
     public long getOwnershipEndMillis(int deviceIndex) {
         if (isOwned(deviceIndex)) {
             return Long.MAX_VALUE;

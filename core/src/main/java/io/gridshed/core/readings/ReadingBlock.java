@@ -165,6 +165,13 @@ public final class ReadingBlock {
         flags[cell] = ReadingFlags.PRESENT | ReadingFlags.CORRECTED;
     }
 
+    /** Flags the value that was just added. Results of method versions 1 and 2 do not know the flag. */
+    public void markSplit(int deviceIndex, int intervalOffset) {
+        if (query.containsDevice(deviceIndex) && !query.comparesCurtailedSeconds()) {
+            flags[getCell(deviceIndex, intervalOffset)] |= (byte) ReadingFlags.SPLIT;
+        }
+    }
+
     private int getCell(int deviceIndex, int intervalOffset) {
         return query.findRow(deviceIndex) * intervalCount + Objects.checkIndex(intervalOffset, intervalCount);
     }

@@ -14,6 +14,9 @@ public final class ReadingFlags {
     /** The value is an operator's correction. It clears the flags of the values before it. */
     public static final int CORRECTED = 8;
 
+    /** The value is an even share of a row that covers several intervals. */
+    public static final int SPLIT = 16;
+
     private ReadingFlags() {}
 
     /** Returns whether a reading is present and possible. */

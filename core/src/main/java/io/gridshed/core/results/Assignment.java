@@ -1,7 +1,7 @@
 package io.gridshed.core.results;
 
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.ControlTiming;
 
 /**
  * One addition of a device to an event, with the period for which the device was commanded to curtail. The period is empty
@@ -13,9 +13,6 @@ import io.gridshed.core.region.ControlTiming;
  */
 record Assignment(
         int eventIndex, long logIndex, long beginMillis, long endMillis, long restoreMillis, long releaseLogIndex) {
-    static final long MAX_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
-
     Assignment(int eventIndex, long logIndex, long beginMillis, long restoreMillis) {
         this(eventIndex, logIndex, beginMillis, restoreMillis, restoreMillis, Long.MAX_VALUE);
     }
@@ -34,7 +31,7 @@ record Assignment(
                 logIndex,
                 beginMillis,
                 Math.min(endMillis, release.timeMillis()),
-                Math.min(restoreMillis, release.timeMillis() + MAX_LEASE_MILLIS),
+                Math.min(restoreMillis, release.timeMillis() + ReadingMarkers.MAX_LEASE_MILLIS),
                 release.logIndex());
     }
 

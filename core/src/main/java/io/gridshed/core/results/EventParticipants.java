@@ -11,6 +11,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
@@ -58,6 +59,7 @@ public final class EventParticipants {
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
+    private final List<IntervalRange> pauses;
 
     /** Assumes that each device received its commands at once. All events must be as of the same control index. */
     public EventParticipants(
@@ -84,6 +86,7 @@ public final class EventParticipants {
         this.appliedIndexLoader = appliedIndexLoader;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
+        pauses = EventWindow.listPauses(event, parameters);
         facts = parameters.resolveEventFacts();
         strata = Strata.fromDesign(event.design());
         treated = event.selectedDevices();
@@ -163,9 +166,7 @@ public final class EventParticipants {
 
         ListMultimap<Integer, Assignment> assignments = ownership.listAssignments(firstIndex);
         var statuses = new ReadingStatuses(
-                appliedIndexLoader,
-                ownership.computeStatusRange(),
-                parameters.computeMeasuredRange().start());
+                appliedIndexLoader, ownership.computeStatusRange(), parameters.computeMeasuredRange());
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,
@@ -207,7 +208,9 @@ public final class EventParticipants {
                 member.isTreated(),
                 history,
                 mergeRanges(
-                        mergeRanges(shares.excludedIntervals(), listUnownedIntervals(deviceIndex)),
+                        mergeRanges(
+                                shares.excludedIntervals(),
+                                Iterables.concat(pauses, listUnownedIntervals(member, statuses))),
                         member.isTreated() ? creditedIntervals : List.of()),
                 metering == null
                         ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
@@ -215,21 +218,29 @@ public final class EventParticipants {
                 shares.handoverSeconds());
     }
 
-    /** Returns the intervals that another region may credit, whichever readings this region has stored for them. */
-    private List<IntervalRange> listUnownedIntervals(int deviceIndex) {
+    /** Returns the intervals that another region may credit: all after a move, but for the readings that it has assigned to this one. */
+    private List<IntervalRange> listUnownedIntervals(IntervalOwnership.Member member, ReadingStatuses statuses) {
+        int deviceIndex = member.deviceIndex();
         if (registry.isOwned(deviceIndex) && registry.getLastAdoptionMillis(deviceIndex) == 0) {
             return List.of();
         }
         IntervalRange measured = parameters.computeMeasuredRange();
         return IntStream.range(measured.start(), measured.end())
-                .filter(offset -> !registry.isOwnedAt(
-                        deviceIndex, parameters.computeIntervalStart(offset).toEpochMilli()))
+                .filter(offset -> {
+                    long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
+                    return !registry.isOwnedAt(deviceIndex, startMillis)
+                            && !(member.isTreated()
+                                    && registry.isOwnedAt(
+                                            deviceIndex,
+                                            ReadingMarkers.getOwnershipMillis(
+                                                    startMillis, statuses.getStoredIndex(deviceIndex, offset))));
+                })
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();
     }
 
-    private static List<IntervalRange> mergeRanges(List<IntervalRange> excluded, List<IntervalRange> added) {
-        if (added.isEmpty()) {
+    private static List<IntervalRange> mergeRanges(List<IntervalRange> excluded, Iterable<IntervalRange> added) {
+        if (Iterables.isEmpty(added)) {
             return excluded;
         }
         RangeSet<Integer> union = TreeRangeSet.create();

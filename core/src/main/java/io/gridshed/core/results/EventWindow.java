@@ -1,12 +1,18 @@
 package io.gridshed.core.results;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -42,11 +48,44 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
             startMillis = hasCurtailed ? endMillis : roundDown(lastChangeMillis, intervalMillis);
             endMillis = startMillis;
         }
+        if (endMillis - startMillis > VerificationParameters.MAX_WINDOW_LENGTH.toMillis()) {
+            // Only a pause makes a window this long.
+            startMillis =
+                    Math.clamp(roundDown(event.getSpec().getStartMillis(), intervalMillis), startMillis, endMillis);
+            beginMillis = Math.max(beginMillis, plannedBeginMillis);
+        }
         return new EventWindow(
                 hasCurtailed ? Math.min(startMillis, roundDown(beginMillis, intervalMillis)) : startMillis,
                 startMillis,
                 endMillis,
                 hasCurtailed ? Math.max(endMillis, roundUp(hardEndMillis, intervalMillis)) : endMillis);
+    }
+
+    /** Returns the whole intervals of the window in which the event waited for a start that was postponed after it had passed. */
+    static List<IntervalRange> listPauses(RegionEvent event, VerificationParameters parameters) {
+        long startMillis = new CommandTimes(event).getStartMillis();
+        RangeSet<Long> pauses = TreeRangeSet.create();
+        for (EventRevision revision : event.revisions()) {
+            pauses.remove(Range.atLeast(revision.timeMillis()));
+            if (revision.timeMillis() >= startMillis
+                    && revision.timeMillis() < revision.spec().getStartMillis()) {
+                pauses.add(
+                        Range.closedOpen(revision.timeMillis(), revision.spec().getStartMillis()));
+            }
+        }
+        long windowStartMillis = parameters.windowStart().toEpochMilli();
+        long intervalMillis = parameters.intervalSeconds() * 1000L;
+        List<IntervalRange> intervals = new ArrayList<>();
+        for (Range<Long> pause : pauses.asRanges()) {
+            long start = Math.max(0, Math.ceilDiv(pause.lowerEndpoint() - windowStartMillis, intervalMillis));
+            long end = Math.min(
+                    parameters.countWindowIntervals(),
+                    Math.floorDiv(pause.upperEndpoint() - windowStartMillis, intervalMillis));
+            if (start < end) {
+                intervals.add(new IntervalRange((int) start, (int) end));
+            }
+        }
+        return intervals;
     }
 
     /** Returns whether this window and another result's share an interval. Ramps do not count. */

@@ -7,9 +7,11 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,6 +46,9 @@ final class IntervalOwnership {
 
     /** A device that is online in an interval has uploaded the reading of this many intervals earlier. */
     private static final int UPLOAD_LAG_INTERVAL_COUNT = 2;
+
+    /** Uploads are compared by their lengths up to this one. */
+    private static final Duration MAX_UPLOAD_LENGTH = Duration.ofHours(1);
 
     /** The values of {@link io.gridshed.core.verification.Participant}'s fields of the same names. */
     record Shares(List<IntervalRange> excludedIntervals, int handoverSeconds) {}
@@ -160,9 +165,14 @@ final class IntervalOwnership {
     /** Returns the intervals whose statuses {@link #divideIntervals} reads. */
     IntervalRange computeStatusRange() {
         return new IntervalRange(
-                computeOffset(computeStartMillis(measured.start()) - Assignment.MAX_LEASE_MILLIS)
-                        - UPLOAD_LAG_INTERVAL_COUNT,
-                measured.end());
+                computeOffset(computeStartMillis(measured.start()) - ReadingMarkers.MAX_LEASE_MILLIS)
+                        - UPLOAD_LAG_INTERVAL_COUNT
+                        - countMaxUploadIntervals(),
+                measured.end() + countMaxUploadIntervals());
+    }
+
+    private int countMaxUploadIntervals() {
+        return (int) Math.max(2, MAX_UPLOAD_LENGTH.toSeconds() / parameters.intervalSeconds());
     }
 
     Shares divideIntervals(Member member, List<Assignment> assignments, ReadingStatuses statuses) {
@@ -310,20 +320,22 @@ final class IntervalOwnership {
     }
 
     /**
-     * Returns whether one upload holds all stored readings from the release to {@code offset}, and starts after the contact that gave
-     * the device its lease. An import or a periodic upload that reaches further back is no evidence of an outage.
+     * Returns whether all stored readings from the release to {@code offset} arrived as a backlog: in uploads at least twice as long as
+     * the one before the contact that gave the device its lease. An import or a periodic upload is thus no evidence of an outage.
      */
     private boolean wasOfflineSinceRelease(Member member, Assignment assignment, ReadingStatuses statuses, int offset) {
         long contactMillis = Math.max(
                 Math.min(assignment.beginMillis(), assignment.endMillis()),
-                computeStartMillis(offset) - Assignment.MAX_LEASE_MILLIS);
+                computeStartMillis(offset) - ReadingMarkers.MAX_LEASE_MILLIS);
         int uploadedOffset = computeOffset(contactMillis) - UPLOAD_LAG_INTERVAL_COUNT;
-        long readingsIndex = statuses.getReadingsIndex(member.deviceIndex, offset);
-        return readingsIndex != 0
-                && readingsIndex != statuses.getReadingsIndex(member.deviceIndex, uploadedOffset)
-                && IntStream.range(computeOffset(assignment.endMillis()), offset)
-                        .mapToLong(earlier -> statuses.getReadingsIndex(member.deviceIndex, earlier))
-                        .allMatch(earlierIndex -> earlierIndex == 0 || earlierIndex == readingsIndex);
+        int deviceIndex = member.deviceIndex;
+        int backlogCount = 2 * statuses.countUploadedReadings(deviceIndex, uploadedOffset, countMaxUploadIntervals());
+        return statuses.getReadingsIndex(deviceIndex, offset) != 0
+                && IntStream.rangeClosed(Math.min(offset, computeOffset(assignment.endMillis())), offset)
+                        .filter(uploaded -> statuses.getReadingsIndex(deviceIndex, uploaded) != 0)
+                        .allMatch(uploaded ->
+                                statuses.countUploadedReadings(deviceIndex, uploaded, countMaxUploadIntervals())
+                                        >= backlogCount);
     }
 
     private boolean isMeasured(Assignment assignment, int offset) {

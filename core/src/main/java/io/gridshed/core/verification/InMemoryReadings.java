@@ -32,7 +32,11 @@ public final class InMemoryReadings implements ReadingLoader {
                     block = new ReadingBlock(new ReadingQuery(0, firstDeviceIndex, endDeviceIndex, 0, endMillis), 1);
                 }
                 int column = offsets[index] - intervals.start();
+                boolean isFirst = block.getFlags(device.deviceIndex(), column) == 0;
                 addReading(block, device.deviceIndex(), column, device.energyWh()[index], device.flags()[index]);
+                if (isFirst && (device.flags()[index] & ReadingFlags.SPLIT) != 0) {
+                    block.markSplit(device.deviceIndex(), column);
+                }
             }
         }
         return block;

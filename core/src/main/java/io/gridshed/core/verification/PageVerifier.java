@@ -104,6 +104,14 @@ final class PageVerifier {
                         .roundedWh());
         device.readings.forEachInput(hasher);
         addReadingFlags(hasher.getCombinedFlags(), device.flags);
+        if ((hasher.getCombinedFlags() & ReadingFlags.SPLIT) != 0) {
+            device.readings.forEachInput((offset, _, flags) -> {
+                if ((flags & ReadingFlags.SPLIT) != 0
+                        && (offset == 0 || offset == positions.countWindowIntervals() - 1)) {
+                    device.flags.add(ResultFlag.SPLIT_READINGS);
+                }
+            });
+        }
         int readingCount = hasher.getReadingCount();
         return new ResultRow(
                 participant,

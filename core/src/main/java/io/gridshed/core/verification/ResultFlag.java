@@ -29,7 +29,9 @@ public enum ResultFlag {
     /** Several readings before the window's end are impossible, so all of the event's readings are treated as missing. */
     FAULTY_METER,
     /** The device has no meter: its readings are its running time multiplied by its enrolled rating. */
-    ESTIMATED_FROM_RUNTIME;
+    ESTIMATED_FROM_RUNTIME,
+    /** The window starts or ends with a share of a longer row, so the shed may lack what that row spreads beyond it. */
+    SPLIT_READINGS;
 
     private final String externalName = EnumNames.formatConstant(this);
 

@@ -5,6 +5,7 @@ import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.EventSpec;
@@ -16,6 +17,8 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.SequenceNumber;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -25,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
@@ -59,17 +61,57 @@ class ResultParticipantsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No event credits what an offline device sheds between its move and the end of its lease",
-            withExceptions = AssertionError.class)
     void creditsADeviceThatStaysCurtailedAfterItWasMovedOffline() {
         startEvent(createTimedSpec("A", 0, 10));
         region.advanceTo(toMillis(4) + 1);
         region.applyChange(change -> change.setReleaseDevices(
                 ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
         reportStatus(0, 10, getAssignmentIndex("A"), 60);
+        // The destination marks the readings that it forwards. A lagging node may have stored others, which the
+        // destination credits.
+        Reading forwarded =
+                ReadingMarkers.markFormerOwner(new Reading(0, 0, 60, new SequenceNumber(0, 0)), toMillis(4));
+        reportStatus(5, 9, forwarded.appliedSequenceNumber().index(), 60);
 
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    void settlesNoPauseOfAPostponementThatArrivesAfterTheStart() {
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(2) + 1);
+        region.deliverEvent(createTimedSpec("A", 30, 33).setRevision(2));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 30, 31, 32);
+    }
+
+    @Test
+    void startsTheWindowAgainAfterAPauseOfMoreThanAMonth() {
+        int startMinute = 40 * 24 * 60;
+        startEvent(createTimedSpec("A", 0, 10));
+        region.advanceTo(toMillis(2));
+        region.deliverEvent(createTimedSpec("A", startMinute, startMinute + 2).setRevision(2));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(startMinute, startMinute + 1);
+    }
+
+    @Test
+    void followsTheCommandsOfADeviceWithoutStatusThatUploadsSeveralIntervalsAtOnce() {
+        displaceFromMinute3To5();
+        IntStream.range(-5, 3).forEach(upload -> reportStatus(4 * upload + 3, 4 * upload + 7, 0, 0));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void creditsABacklogWithoutStatusThatArrivesInSeveralUploads() {
+        displaceFromMinute3To5();
+        IntStream.range(-5, 2).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
+        reportStatus(2, 6, 0, 0);
+        reportStatus(6, 9, 0, 0);
+        reportStatus(9, 10, 0, 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7, 8);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.ReadingsExpiredException;
@@ -190,7 +191,11 @@ final class FileComparison {
         int filledCount = 0;
         for (int part = 0; filledCount < missingCount; part++) {
             if (row.getStoredFlags(part) == 0) {
-                addReading(row, part, EnergySplit.getPartWattHours(wattHours, filledCount++, missingCount));
+                addReading(
+                        row,
+                        part,
+                        EnergySplit.getPartWattHours(wattHours, filledCount++, missingCount),
+                        missingCount > 1);
             }
         }
     }
@@ -209,7 +214,7 @@ final class FileComparison {
         int partCount = row.run().getReadingsPerRow();
         for (int part = 0; part < partCount; part++) {
             if (row.getStoredFlags(part) != 0) {
-                addReading(row, part, EnergySplit.getPartWattHours(row.wattHours(), part, partCount));
+                addReading(row, part, EnergySplit.getPartWattHours(row.wattHours(), part, partCount), partCount > 1);
             }
         }
     }
@@ -224,7 +229,7 @@ final class FileComparison {
     }
 
     /** Also adds the reading to the block, so that the later rows of the batch are compared with it. */
-    private void addReading(Row row, int part, long wattHours) {
+    private void addReading(Row row, int part, long wattHours, boolean isSplit) {
         int deviceIndex = row.run().deviceIndex();
         row.stored().addReading(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, /* isImpossible= */ false);
         long startMillis = row.run().getStartMillis(row.readingOffset() + part);
@@ -232,9 +237,10 @@ final class FileComparison {
         if (shared != null) {
             shared.add(new AddedReading(deviceIndex, startMillis, (int) wattHours));
         }
-        if (!chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0)) {
+        long marker = isSplit ? ReadingMarkers.SPLIT_ROW_INDEX : 0;
+        if (!chunk.tryAdd(startMillis, (int) wattHours, 0, 0, marker)) {
             finishChunk(deviceIndex);
-            chunk.tryAdd(startMillis, (int) wattHours, 0, 0, 0);
+            chunk.tryAdd(startMillis, (int) wattHours, 0, 0, marker);
         }
     }
 

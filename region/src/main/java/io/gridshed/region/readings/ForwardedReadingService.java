@@ -3,6 +3,7 @@ package io.gridshed.region.readings;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
@@ -53,7 +54,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             if (deviceIndex == DeviceIdTable.NOT_FOUND
                     || wouldCirculate(
                             deviceIndex,
-                            chunk.getLastIntervalStartMillis(),
+                            ReadingMarkers.getOwnershipMillis(chunk.toReadings().getLast()),
                             forwarded.getAdoptionMillis(),
                             request.getSenderRegion())) {
                 reply.addUnknownChunkIndexes(chunkIndex);

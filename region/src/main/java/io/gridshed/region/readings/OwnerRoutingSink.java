@@ -5,8 +5,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.protocol.message.ChunkView;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -21,8 +23,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
- * Commits each reading either to this region's store or, if another region owned the device at the start of its
- * interval, to the outbox for that region. No reading goes to both, so only one region can count it. Both are in this
+ * Commits each reading either to this region's store or, if it belongs to a former owner of the
+ * device, to the outbox for that region. No reading goes to both, so only one region can count it. Both are in this
  * region's readings log, so an acknowledgement never waits for another region.
  */
 public final class OwnerRoutingSink implements ReadingSink {
@@ -33,18 +35,20 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     private final ReadingSink localSink;
     private final DeviceRegistry registry;
+    private final ReadingOwnership ownership;
     private final EntryAppender log;
     private final LongSupplier outboxSizeBytes;
     private final long outboxCapacityBytes;
 
     public OwnerRoutingSink(
             ReadingSink localSink,
-            DeviceRegistry registry,
+            RegionState state,
             EntryAppender log,
             LongSupplier outboxSizeBytes,
             long outboxCapacityBytes) {
         this.localSink = localSink;
-        this.registry = registry;
+        registry = state.getRegistry();
+        ownership = new ReadingOwnership(state);
         this.log = log;
         this.outboxSizeBytes = outboxSizeBytes;
         this.outboxCapacityBytes = outboxCapacityBytes;
@@ -88,7 +92,7 @@ public final class OwnerRoutingSink implements ReadingSink {
     private boolean needsRouting(ReadingBatch batch) {
         var cursor = new ReadingCursor();
         boolean[] isFound = {false};
-        batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= precedesAdoption(
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= ownership.mayBelongToFormerRegion(
                 deviceIndex, cursor.openChunk(bytes, offset, length).getFirstIntervalStartMillis()));
         return isFound[0];
     }
@@ -102,13 +106,15 @@ public final class OwnerRoutingSink implements ReadingSink {
         ListMultimap<String, ReadingBatch> parts = ArrayListMultimap.create();
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
             ReadingChunk chunk = ReadingChunk.parseChunk(bytes, offset, length);
-            if (!precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis())) {
+            if (!ownership.mayBelongToFormerRegion(deviceIndex, chunk.getFirstIntervalStartMillis())) {
                 addChunk(parts.get(LOCAL_REGION), deviceIndex, chunk);
                 return;
             }
             Map<String, List<Reading>> readingsByRegion = chunk.toReadings().stream()
+                    .map(reading -> ownership.assignReading(deviceIndex, reading, chunk.getIntervalSeconds()))
                     .collect(Collectors.groupingBy(
-                            reading -> registry.getFormerRegion(deviceIndex, reading.intervalStartMillis()),
+                            reading ->
+                                    registry.getFormerRegion(deviceIndex, ReadingMarkers.getOwnershipMillis(reading)),
                             TreeMap::new,
                             Collectors.toList()));
             readingsByRegion.forEach((region, readings) -> ReadingChunk.encodeAll(chunk.getIntervalSeconds(), readings)

@@ -1,10 +1,14 @@
 package io.gridshed.region.readings;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.proto.CorrectionEntry;
+import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
@@ -89,7 +93,15 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     private void appendCorrection(ReadingFileBatch request, List<FileRun> runs) {
         var batch = new ReadingBatch();
-        runs.forEach(run -> batch.addChunk(run.deviceIndex(), run.chunk()));
+        for (FileRun run : runs) {
+            List<Reading> values = run.chunk().toReadings();
+            ReadingChunk.encodeAll(
+                            run.chunk().getIntervalSeconds(),
+                            run.getReadingsPerRow() > 1
+                                    ? Lists.transform(values, ReadingMarkers::markSplitRow)
+                                    : values)
+                    .forEach(chunk -> batch.addChunk(run.deviceIndex(), chunk));
+        }
         var correction = CorrectionEntry.newBuilder()
                 .setRecord(request.getCorrection())
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
@@ -117,7 +129,9 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                     request.getFileName(), rows, deviceIndex, ReadingChunk.parseChunk(encoded, 0, encoded.length));
             for (int offset = 0; offset < run.chunk().getReadingCount(); offset++) {
                 long startMillis = run.getStartMillis(offset);
-                if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwnedAt(deviceIndex, startMillis)) {
+                if (deviceIndex == DeviceIdTable.NOT_FOUND
+                        || !(registry.isOwnedAt(deviceIndex, startMillis)
+                                || (request.hasCorrection() && hasReadingAfterMove(run, offset)))) {
                     throw run.createError(
                             offset,
                             "region %s did not own device_id=%s at %s; name the region that did"
@@ -131,6 +145,17 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             runs.add(run);
         }
         return runs;
+    }
+
+    /** Returns whether this region has stored the reading although the device had left; see {@link ReadingOwnership}. */
+    private boolean hasReadingAfterMove(FileRun run, int offset) {
+        int deviceIndex = run.deviceIndex();
+        long startMillis = run.getStartMillis(offset);
+        var query = new ReadingQuery(
+                log.readBarrier().join(), deviceIndex, deviceIndex + 1, startMillis, run.getStartMillis(offset + 1));
+        checkInterval(run, offset);
+        long appliedIndex = readings.readBlock(query.withAppliedIndexes()).getAppliedIndex(deviceIndex, 0);
+        return ReadingMarkers.getOwnershipMillis(startMillis, appliedIndex) != startMillis;
     }
 
     /** Readings on which a published result depends outlive the retention period, and can still be corrected. */

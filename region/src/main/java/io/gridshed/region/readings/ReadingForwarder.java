@@ -3,6 +3,7 @@ package io.gridshed.region.readings;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
@@ -89,8 +90,9 @@ public final class ReadingForwarder {
                             .setEncoded(ByteString.copyFrom(bytes, offset, length))
                             .setAdoptionMillis(registry.getNextAdoptionMillis(
                                     deviceIndex,
-                                    ReadingChunk.parseChunk(bytes, offset, length)
-                                            .getLastIntervalStartMillis())));
+                                    ReadingMarkers.getOwnershipMillis(ReadingChunk.parseChunk(bytes, offset, length)
+                                            .toReadings()
+                                            .getLast()))));
         }
         ForwardingReply reply = destination.apply(request.build());
 

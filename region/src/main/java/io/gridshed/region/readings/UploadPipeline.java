@@ -26,7 +26,7 @@ record UploadPipeline(OwnerRoutingSink routingSink, ReadingValidator validator, 
         var localSink = new LogReadingSink(log, validator, context.timeSource(), context.metrics());
         tasks.repeatTask("readings-commit", LogReadingSink.COMMIT_INTERVAL, localSink::startCommitInterval);
         var routingSink = new OwnerRoutingSink(
-                localSink, registry, log, outboxSizeBytes, OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
+                localSink, control.getState(), log, outboxSizeBytes, OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
         return new UploadPipeline(routingSink, validator, localSink);
     }
 }

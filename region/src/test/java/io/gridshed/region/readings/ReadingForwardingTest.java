@@ -102,6 +102,32 @@ class ReadingForwardingTest {
     }
 
     @Test
+    void forwardsTheReadingsInWhichAMovedDeviceObeyedItsFormerRegion() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.uploadChunk(createCurtailedChunk(4));
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2, 3);
+        assertThat(south.readValues()).containsExactly(4, 5, 6, 7);
+    }
+
+    @Test
+    void forwardsCurtailedReadingsThroughEveryMoveWithinOneLease() {
+        moveDevice(north, south, toMillis(1));
+        moveDevice(south, west, toMillis(2));
+        moveDevice(west, north, toMillis(3));
+        north.uploadChunk(createCurtailedChunk(4));
+        north.deliverTo(west);
+        west.deliverTo(south);
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2, 3, 4, 5, 6, 7);
+        assertThat(south.readValues()).isEmpty();
+        assertThat(west.readValues()).isEmpty();
+        assertThat(north.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
     void keepsOutboxThroughPartitionSnapshotAndLostReply() throws IOException {
         moveDevice(north, south, toMillis(3));
         south.uploadChunk(ALL_READINGS);
@@ -215,12 +241,21 @@ class ReadingForwardingTest {
         long outboxSizeBytes = 500_000 * 770L;
         var sink = new OwnerRoutingSink(
                 south.localSink,
-                south.getState().getRegistry(),
+                south.getState(),
                 south.log::appendEntry,
                 () -> outboxSizeBytes,
                 OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
 
         assertThat(sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS)).isTrue();
+    }
+
+    /** Returns {@link #ALL_READINGS} with a status that reports a curtailment in the first {@code curtailedCount}. */
+    private static ReadingChunk createCurtailedChunk(int curtailedCount) {
+        var chunk = new ReadingChunk.Builder(GRID.getIntervalSeconds());
+        for (int interval = 0; interval < INTERVAL_COUNT; interval++) {
+            chunk.tryAdd(toMillis(interval), interval, interval < curtailedCount ? 10 : 0, 1, 5);
+        }
+        return chunk.build();
     }
 
     private TransferRecord moveDevice(Cell source, Cell destination, long timeMillis) {
@@ -360,11 +395,7 @@ class ReadingForwardingTest {
                 }
             };
             sink = new OwnerRoutingSink(
-                    localSink,
-                    state.getRegistry(),
-                    log::appendEntry,
-                    readings.getOutbox()::getSizeBytes,
-                    OUTBOX_CAPACITY_BYTES);
+                    localSink, state, log::appendEntry, readings.getOutbox()::getSizeBytes, OUTBOX_CAPACITY_BYTES);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventRevision;
@@ -32,6 +33,13 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
 
     /** The readings that one node of a region has stored. */
     private record StoredReadings(DeviceRegistry registry, ReadingBlock block) {
+        /** Precedes {@code startMillis} by at most a lease, if the device's new region has assigned the reading to a former one. */
+        long getOwnershipMillis(String deviceId, long startMillis) {
+            int intervalOffset = (int) ((startMillis - block.getQuery().startMillis()) / INTERVAL_MILLIS);
+            return ReadingMarkers.getOwnershipMillis(
+                    startMillis, block.getAppliedIndex(registry.findDeviceIndex(deviceId), intervalOffset));
+        }
+
         boolean hasReading(String deviceId, int intervalOffset) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
             return deviceIndex != DeviceIdTable.NOT_FOUND && block.getFlags(deviceIndex, intervalOffset) != 0;
@@ -140,8 +148,10 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     private void checkOwnerHasReading(SimulatedHome home, long startMillis, List<StoredReadings> holders) {
 
         boolean isAtOwner = holders.stream()
-                .map(StoredReadings::registry)
-                .anyMatch(registry -> registry.isOwnedAt(registry.findDeviceIndex(home.deviceId), startMillis));
+                .anyMatch(store -> store.registry()
+                        .isOwnedAt(
+                                store.registry().findDeviceIndex(home.deviceId),
+                                store.getOwnershipMillis(home.deviceId, startMillis)));
         if (!isAtOwner) {
             context.observer()
                     .reportViolation(
@@ -156,8 +166,9 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         return new StoredReadings(
                 registry,
                 node.getReadings()
-                        .readBlock(new ReadingQuery(
-                                Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)));
+                        .readBlock(
+                                new ReadingQuery(Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)
+                                        .withAppliedIndexes()));
     }
 
     private void recordManifest(String versionId, long startMillis) {

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
@@ -248,18 +249,30 @@ public final class SegmentStore implements ReadingStore {
         int runOffset = (int) (startInterval - run.firstInterval);
         int count = (int) (endInterval - startInterval);
         block.recordIndexes(run.deviceIndex, blockOffset, count, run.appliedIndex, run.logIndex);
-        if (run.kind == ReadingRun.KIND_PLAUSIBLE) {
+        boolean isSplit = run.appliedIndex == ReadingMarkers.SPLIT_ROW_INDEX
+                && block.getQuery().containsDevice(run.deviceIndex);
+        if (run.kind == ReadingRun.KIND_PLAUSIBLE && !isSplit) {
             block.addReadings(
                     run.deviceIndex, blockOffset, run.energyWattHours, runOffset, count, run.curtailedSeconds);
             return;
         }
         for (int i = 0; i < count; i++) {
             int wattHours = run.energyWattHours[runOffset + i];
+            boolean setsSplitValue = isSplit
+                    && (run.kind == ReadingRun.KIND_CORRECTION
+                            || block.getFlags(run.deviceIndex, blockOffset + i) == 0);
             if (run.kind == ReadingRun.KIND_CORRECTION) {
                 block.addCorrection(run.deviceIndex, blockOffset + i, wattHours);
             } else {
                 block.addReading(
-                        run.deviceIndex, blockOffset + i, wattHours, run.curtailedSeconds, /* isImpossible= */ true);
+                        run.deviceIndex,
+                        blockOffset + i,
+                        wattHours,
+                        run.curtailedSeconds,
+                        run.kind == ReadingRun.KIND_IMPOSSIBLE);
+            }
+            if (setsSplitValue) {
+                block.markSplit(run.deviceIndex, blockOffset + i);
             }
         }
     }
