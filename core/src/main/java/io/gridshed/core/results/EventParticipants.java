@@ -55,6 +55,7 @@ public final class EventParticipants {
     private final Strata strata;
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
+    private final RoaringBitmap separatedDevices;
     private final ImmutableListMultimap<Integer, Command> commandsByPage;
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
@@ -93,6 +94,7 @@ public final class EventParticipants {
         participants = parameters.method() == BaselineMethod.CONTROL_GROUP
                 ? RoaringBitmap.or(treated, strata.getCandidates())
                 : treated;
+        separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         List<Command> commands = new ArrayList<>();
         for (AssignmentChange change : event.changes()) {
@@ -204,7 +206,7 @@ public final class EventParticipants {
                 previous == null ? record.getHomeId() : previous.homeId(),
                 previous == null ? record.getFeeder() : previous.feeder(),
                 type.getExternalName(),
-                stratum,
+                separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
                 mergeRanges(

@@ -116,7 +116,27 @@ public final class ResultSummary {
             return 0;
         }
         double factor = computeSkewnessFactor(degreesOfFreedom);
-        return Math.sqrt(factor * factor * samplingVariance + computeHandoverVariance());
+        double variance = factor * factor * samplingVariance + computeHandoverVariance();
+        if (parameters.resolveMethodVersion() >= 3) {
+            // A device without two controls of its own has a sampling error too, which only its own figure can indicate.
+            variance += computeMissingVariance() + treated.getSquaredNoMarginShedSum();
+        }
+        return Math.sqrt(variance);
+    }
+
+    /**
+     * The readings cannot show whether the missing ones are like them. So in each arm, the missing intervals get a common error of the
+     * root mean square of the measured intervals' shed. Intervals that have not ended are missing for all devices alike.
+     */
+    private double computeMissingVariance() {
+        long unfinishedCount = parameters.resolveEventFacts().unfinishedIntervalCount();
+        long measuredCount = treated.getMeasuredIntervalCount();
+        double treatedMissingCount = (double) Math.max(0, treated.getExpectedIntervalCount() - measuredCount - unfinishedCount * rows.getTreatedCount());
+        double controlMissingFraction = (double) Math.max(0, rows.controlMissingIntervalCount - unfinishedCount * rows.controlCount)
+                / (double) Math.max(1, rows.controlCount * parameters.countWindowIntervals());
+        double unmatchedCount = controlMissingFraction * (double) measuredCount;
+        return (treatedMissingCount * treatedMissingCount + unmatchedCount * unmatchedCount)
+                * treated.getSquaredShedSum() / (double) Math.max(1, measuredCount);
     }
 
     private double computeSkewnessFactor(long degreesOfFreedom) {

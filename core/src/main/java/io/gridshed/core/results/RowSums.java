@@ -11,6 +11,7 @@ import java.util.Objects;
 public final class RowSums {
     final Multiset<ResultFlag> flags = EnumMultiset.create(ResultFlag.class);
     long controlCount;
+    long controlMissingIntervalCount;
     long estimatedShedWh;
     long handoverSeconds;
     RampShed ramps = RampShed.NONE;
@@ -24,6 +25,7 @@ public final class RowSums {
     public void addRow(ResultRow row) {
         if (!row.participant().treated()) {
             controlCount++;
+            controlMissingIntervalCount += row.missingIntervalCount();
             return;
         }
         treatedCount++;
@@ -40,6 +42,7 @@ public final class RowSums {
     void addSums(RowSums other) {
         treatedCount += other.treatedCount;
         controlCount += other.controlCount;
+        controlMissingIntervalCount += other.controlMissingIntervalCount;
         shedWh += other.shedWh;
         reboundWh += other.reboundWh;
         grossDischargeWh += other.grossDischargeWh;

@@ -29,9 +29,12 @@ public record EventFacts(
                 rampOutIntervalCount);
     }
 
-    /** Returns the offset from which {@code stratum} is measured. A late stratum is measured from its survey. */
+    /**
+     * Returns the offset from which {@code stratum} is measured. A late stratum is measured from its survey. The second part of a
+     * divided stratum has its number plus the number of strata.
+     */
     public int findFirstInterval(int stratum) {
-        return stratum >= 0 && stratum < firstIntervals.size() ? firstIntervals.get(stratum) : -rampInIntervalCount;
+        return stratum >= 0 && !firstIntervals.isEmpty() ? firstIntervals.get(stratum % firstIntervals.size()) : -rampInIntervalCount;
     }
 
     public int countUsedHoldout(int stratum) {

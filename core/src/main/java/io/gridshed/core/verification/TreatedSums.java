@@ -15,6 +15,7 @@ public final class TreatedSums {
     private double squaredShedSum;
     private long noMarginDeviceCount;
     private double noMarginShedWh;
+    private double squaredNoMarginShedSum;
 
     public TreatedSums(VerificationParameters parameters) {
         positions = Positions.computePositions(parameters);
@@ -54,6 +55,7 @@ public final class TreatedSums {
         measuredIntervalCount += shed.intervalCount();
         if (noMarginIntervalCount > 0) {
             noMarginDeviceCount++;
+            squaredNoMarginShedSum += deviceNoMarginWh * deviceNoMarginWh;
             noMarginShedWh +=
                     noMarginIntervalCount == shed.intervalCount() ? (double) shed.roundedWh() : deviceNoMarginWh;
         }
@@ -71,6 +73,7 @@ public final class TreatedSums {
         squaredShedSum += other.squaredShedSum;
         noMarginDeviceCount += other.noMarginDeviceCount;
         noMarginShedWh += other.noMarginShedWh;
+        squaredNoMarginShedSum += other.squaredNoMarginShedSum;
     }
 
     /** @param position counts intervals from the start of the ramp-in */
@@ -103,6 +106,11 @@ public final class TreatedSums {
 
     public long getNoMarginDeviceCount() {
         return noMarginDeviceCount;
+    }
+
+    /** Returns the sum over the devices of the square of their part of {@link #getNoMarginShedWh}. */
+    public double getSquaredNoMarginShedSum() {
+        return squaredNoMarginShedSum;
     }
 
     public double getNoMarginShedWh() {

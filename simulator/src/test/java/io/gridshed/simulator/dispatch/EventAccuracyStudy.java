@@ -1,5 +1,10 @@
 package io.gridshed.simulator.dispatch;
 
+import io.gridshed.core.verification.DeviceReadings;
+import org.roaringbitmap.RoaringBitmap;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.Arrays;
 import com.google.common.math.Stats;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
@@ -13,6 +18,8 @@ import java.util.stream.LongStream;
 /** Compares verified totals with the truth over many seeds, for events that the real planner runs in simulated time. */
 record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
     private static final int RUN_SECONDS = 1500;
+    private static final int FEEDER_EXTRA_WATTS = 600;
+    private static final int MISSING_PERCENT = 5;
 
     /** Every request falls inside an interval of 60 s or 300 s. */
     enum Timeline {
@@ -33,6 +40,12 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         LATE_AMEND,
         /** An emergency asks for more than one feeder has, during a regional event. */
         FEEDER_EMERGENCY,
+        /** An event of the same priority takes most other devices of one feeder, whose homes use more than their strata. */
+        FEEDER_BESIDE,
+        /** The treated devices with the highest readings lose them. */
+        MISSING_PEAKS,
+        /** The devices with the highest readings lose them, in both arms. */
+        MISSING_PEAKS_IN_BOTH_ARMS,
         /** Half of the devices come online during an event that needs them. */
         LATE_DEVICES,
         /** The targets of scenarios/field-hold.yaml. */
@@ -57,7 +70,7 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         }
     }
 
-    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds and seed count. */
+    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds, seed count and, optionally, the first seed. */
     public static void main(String[] arguments) {
         var study = new EventAccuracyStudy(
                 Timeline.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
@@ -68,7 +81,7 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
                 },
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]));
-        List<Outcome> outcomes = study.runTrials(Integer.parseInt(arguments[4]));
+        List<Outcome> outcomes = study.runTrials(arguments.length > 5 ? Long.parseLong(arguments[5]) : 1, Integer.parseInt(arguments[4]));
         for (int index = 0; index < outcomes.size(); index++) {
             Outcome outcome = outcomes.get(index);
             Stats errors = outcome.computeRelativeErrors();
@@ -101,7 +114,11 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
 
     /** Returns an outcome for each event of the timeline. */
     List<Outcome> runTrials(int seedCount) {
-        List<List<Comparison>> trials = LongStream.rangeClosed(1, seedCount)
+        return runTrials(1, seedCount);
+    }
+
+    private List<Outcome> runTrials(long firstSeed, int seedCount) {
+        List<List<Comparison>> trials = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
                 .mapToObj(this::runTrial)
                 .toList();
@@ -115,12 +132,35 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         var verified = new VerifiedLoop(fleet, deviceCount, seed);
         runTimeline(verified.loop, verified.region);
         verified.loop.runUntil(RUN_SECONDS);
-        return verified.verifyEvents(intervalSeconds);
+        return verified.verifyEvents(intervalSeconds, readings -> distortReadings(readings, verified.region));
+    }
+
+    /** Changes the readings in a way that leaves the true shed as it is. */
+    private List<DeviceReadings> distortReadings(List<DeviceReadings> devices, LoopRegion region) {
+        return switch (timeline) {
+            case FEEDER_BESIDE -> {
+                devices.stream()
+                        .filter(device -> region.state.getRegistry().getFeeder(device.deviceIndex()).equals("f0"))
+                        .map(DeviceReadings::energyWh)
+                        .forEach(energyWh -> Arrays.setAll(energyWh, offset -> energyWh[offset] + FEEDER_EXTRA_WATTS * intervalSeconds / 3600));
+                yield devices;
+            }
+            case MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS -> {
+                RoaringBitmap treated = region.getEvent("E1").selectedDevices();
+                List<DeviceReadings> affected = devices.stream()
+                        .filter(device -> timeline != Timeline.MISSING_PEAKS || treated.contains(device.deviceIndex()))
+                        .sorted(Comparator.comparingInt(device -> -Arrays.stream(device.energyWh(), 0, 1200 / intervalSeconds).sum()))
+                        .toList();
+                Set<DeviceReadings> missing = Set.copyOf(affected.subList(0, affected.size() * MISSING_PERCENT / 100));
+                yield devices.stream().filter(device -> !missing.contains(device)).toList();
+            }
+            default -> devices;
+        };
     }
 
     private void runTimeline(ClosedLoop loop, LoopRegion region) {
         switch (timeline) {
-            case SINGLE -> loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+            case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS -> loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
             case OVERLAPPING, DISPLACING -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
                 loop.submitEvent(
@@ -157,6 +197,11 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
                 loop.submitEvent(prepareEvent(loop, "E2", 300, 440, 1130)
                         .setPriority(90)
+                        .setScope(EventScope.newBuilder().addFeeders("f0")));
+            }
+            case FEEDER_BESIDE -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+                loop.submitEvent(prepareEvent(loop, "E2", 40, 130, 1130)
                         .setScope(EventScope.newBuilder().addFeeders("f0")));
             }
             case FIELD_HOLD -> {

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
+import java.util.function.UnaryOperator;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.region.RegionEvent;
@@ -69,11 +70,9 @@ final class VerifiedLoop {
     }
 
     /** Returns a comparison for each event, in the order of their identifiers. */
-    List<Comparison> verifyEvents(int intervalSeconds) {
+    List<Comparison> verifyEvents(int intervalSeconds, UnaryOperator<List<DeviceReadings>> distortReadings) {
         var ledgers = new ShedLedgers();
-        var readings = new InMemoryReadings(IntStream.range(0, timelines.size())
-                .mapToObj(index -> replayDevice(index, intervalSeconds, ledgers))
-                .toList());
+        var readings = new InMemoryReadings(distortReadings.apply(IntStream.range(0, timelines.size()).mapToObj(index -> replayDevice(index, intervalSeconds, ledgers)).toList()));
         return region.state.getEvents().stream()
                 .map(RegionEvent::getEventId)
                 .sorted()

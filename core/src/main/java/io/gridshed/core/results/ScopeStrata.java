@@ -1,0 +1,66 @@
+package io.gridshed.core.results;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.dispatch.Strata;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.verification.VerificationParameters;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A concurrent event for some feeders or substations changes their share in one arm of a stratum. The stratum is therefore divided at
+ * the border of such scopes, and each part is compared with its own controls.
+ */
+final class ScopeStrata {
+    /** A part with fewer controls has no variance. */
+    private static final int MIN_CONTROL_COUNT = 2;
+
+    private ScopeStrata() {}
+
+    /** Returns the candidates that form the second part of their stratum. */
+    static RoaringBitmap findSeparatedDevices(
+            Strata strata,
+            RoaringBitmap treated,
+            List<RegionEvent> otherEvents,
+            DeviceRegistry registry,
+            VerificationParameters parameters) {
+        Set<String> feeders = new HashSet<>();
+        Set<String> substations = new HashSet<>();
+        var unavailable = new RoaringBitmap();
+        for (RegionEvent other : otherEvents) {
+            EventScope scope = other.getSpec().getScope();
+            if (scope.getFeedersCount() + scope.getSubstationsCount() > 0
+                    && RoaringBitmap.intersects(other.selectedDevices(), strata.getCandidates())
+                    && EventWindow.computeWindow(other, parameters.intervalSeconds()).overlapsWindow(parameters)) {
+                feeders.addAll(scope.getFeedersList());
+                substations.addAll(scope.getFeedersCount() == 0 ? scope.getSubstationsList() : List.of());
+                unavailable.or(other.selectedDevices());
+            }
+        }
+        var separated = new RoaringBitmap();
+        if (unavailable.isEmpty()) {
+            return separated;
+        }
+        unavailable.or(treated);
+        for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
+            var inScope = new RoaringBitmap();
+            strata.getMembers(stratum).forEach((int deviceIndex) -> {
+                if (feeders.contains(registry.getFeeder(deviceIndex)) || substations.contains(registry.getSubstation(deviceIndex))) {
+                    inScope.add(deviceIndex);
+                }
+            });
+            RoaringBitmap outOfScope = RoaringBitmap.andNot(strata.getMembers(stratum), inScope);
+            if (!outOfScope.isEmpty() && isMeasurable(inScope, treated, unavailable) && isMeasurable(outOfScope, treated, unavailable)) {
+                separated.or(inScope);
+            }
+        }
+        return separated;
+    }
+
+    private static boolean isMeasurable(RoaringBitmap part, RoaringBitmap treated, RoaringBitmap unavailable) {
+        return !RoaringBitmap.intersects(part, treated) || RoaringBitmap.andNotCardinality(part, unavailable) >= MIN_CONTROL_COUNT;
+    }
+}
