@@ -59,6 +59,13 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
         List<FileRun> runs = resolveRuns(request);
         FileComparison comparison = compareRuns(request, runs);
         if (request.hasCorrection()) {
+            if (readings.hasCorrection(request.getCorrection().getRequestId())) {
+                // A later correction may have replaced the values.
+                return comparison.getReply().toBuilder()
+                        .setRepeatedCount(comparison.getReply().getCountedCount())
+                        .clearCountedCount()
+                        .build();
+            }
             appendCorrection(request, runs);
         } else {
             comparison

@@ -172,6 +172,12 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return outbox;
     }
 
+    boolean hasCorrection(String requestId) {
+        synchronized (correctionsByRequestId) {
+            return correctionsByRequestId.containsKey(requestId);
+        }
+    }
+
     /** Returns who corrected readings and why, oldest first. */
     List<CorrectionRecord> listCorrections() {
         synchronized (correctionsByRequestId) {
