@@ -33,6 +33,7 @@ public final class ReadingsCommand {
 
         @Override
         ReadingFileReport sendFile(ReadingsClient client, ReadingsClient.Upload upload) {
+            getErr().println("Idempotency key: " + idempotencyKey);
             return client.correctReadings(upload, reason, idempotencyKey);
         }
     }

@@ -97,6 +97,18 @@ class ResultMethodTest extends OneRegionFixture {
         assertThat(runCommand("request", "E1")).contains("8.000 kWh estimated from runtime");
     }
 
+    @Test
+    void flagsAndAuditsARowWhoseWindowEndsInASplitReading() {
+        List<Reading> readings = ResultCluster.createReadings();
+        readings.replaceAll(reading -> (reading.deviceIndex() == TREATED.getFirst() && reading.hour() == 1) || reading.hour() < 0
+                ? new Reading(reading.deviceIndex(), reading.hour(), reading.wattHours(), SimulatedRegion.Kind.SPLIT)
+                : reading);
+        cluster.runEvent(readings);
+
+        assertThat(cluster.client.requestVersion("E1").event().manifest().totals().flagCounts()).containsEntry("split_readings", 1L);
+        assertThat(exportAndAudit("E1")).contains("PASSED");
+    }
+
     /** Device 5 is in no stratum, and so has no controls of its own. */
     @Test
     void provesAndAuditsARampInAndPooledControls() {

@@ -65,6 +65,7 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
             CANDIDATES.stream().filter(index -> index % 3 == 0).toList();
 
     enum Kind {
+        SPLIT,
         UPLOAD,
         IMPOSSIBLE,
         CORRECTION
@@ -252,6 +253,9 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
                 block.addCorrection(reading.deviceIndex, column, reading.wattHours);
             } else {
                 block.addReading(reading.deviceIndex, column, reading.wattHours, 0, reading.kind == Kind.IMPOSSIBLE);
+            }
+            if (reading.kind == Kind.SPLIT) {
+                block.markSplit(reading.deviceIndex, column);
             }
         }
         if (expiredStartMillis.stream().anyMatch(start -> start >= query.startMillis() && start < query.endMillis())) {

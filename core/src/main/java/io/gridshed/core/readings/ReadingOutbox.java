@@ -11,6 +11,9 @@ import java.util.TreeMap;
 
 /** The committed readings that wait for delivery to the regions that own them, in log order. Thread-safe. */
 public final class ReadingOutbox {
+    /** What a reading from the store can take in a batch, as a chunk of its own. */
+    public static final int MAX_STORED_READING_BYTES = 44;
+
     private final Map<String, ArrayDeque<OutboxBatch>> batchesByRegion = new TreeMap<>();
     private volatile long sizeBytes;
 
@@ -40,7 +43,7 @@ public final class ReadingOutbox {
         List<OutboxBatch> oldest = new ArrayList<>();
         long totalBytes = 0;
         for (OutboxBatch batch : getBatches(region)) {
-            totalBytes += batch.getPackedChunks().size();
+            totalBytes += batch.getPackedChunks().size() + batch.getStoredReadingCountsList().stream().mapToLong(count -> (long) count * MAX_STORED_READING_BYTES).sum();
             if (totalBytes > maxBytes && !oldest.isEmpty()) {
                 break;
             }

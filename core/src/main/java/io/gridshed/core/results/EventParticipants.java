@@ -220,7 +220,7 @@ public final class EventParticipants {
                 shares.handoverSeconds());
     }
 
-    /** Returns the intervals that another region may credit: all after a move, but for the readings that it has assigned to this one. */
+    /** Returns the intervals that another region may credit, by their start or by the marker of their reading. */
     private List<IntervalRange> listUnownedIntervals(IntervalOwnership.Member member, ReadingStatuses statuses) {
         int deviceIndex = member.deviceIndex();
         if (registry.isOwned(deviceIndex) && registry.getLastAdoptionMillis(deviceIndex) == 0) {
@@ -230,12 +230,8 @@ public final class EventParticipants {
         return IntStream.range(measured.start(), measured.end())
                 .filter(offset -> {
                     long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
-                    return !registry.isOwnedAt(deviceIndex, startMillis)
-                            && !(member.isTreated()
-                                    && registry.isOwnedAt(
-                                            deviceIndex,
-                                            ReadingMarkers.getOwnershipMillis(
-                                                    startMillis, statuses.getStoredIndex(deviceIndex, offset))));
+                    long storedIndex = member.isTreated() ? statuses.getStoredIndex(deviceIndex, offset) : 0;
+                    return !registry.isOwnedAt(deviceIndex, ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
                 })
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();

@@ -24,11 +24,11 @@ import java.util.stream.Collectors;
 
 /**
  * Commits each reading either to this region's store or, if it belongs to a former owner of the
- * device, to the outbox for that region. No reading goes to both, so only one region can count it. Both are in this
+ * device, to the outbox for that region. Only that region credits it. Both are in this
  * region's readings log, so an acknowledgement never waits for another region.
  */
 public final class OwnerRoutingSink implements ReadingSink {
-    /** About 350,000 moved devices with a full buffer each. */
+    /** Half holds the full buffers of 175,000 devices, and half holds {@linkplain OutboxReferences references} to 13M chunks. */
     static final long DEFAULT_OUTBOX_CAPACITY_BYTES = 256L << 20;
 
     private static final String LOCAL_REGION = "";
@@ -85,7 +85,7 @@ public final class OwnerRoutingSink implements ReadingSink {
                 .forEach((region, part) -> commits.add(
                         region.equals(LOCAL_REGION)
                                 ? localSink.submitBatch(part, priority)
-                                : addToOutbox(region, part)));
+                                : addToOutbox(region, part, priority)));
         return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
     }
 
@@ -130,14 +130,22 @@ public final class OwnerRoutingSink implements ReadingSink {
         batches.getLast().addChunk(deviceIndex, chunk);
     }
 
-    private CompletableFuture<?> addToOutbox(String region, ReadingBatch batch) {
+    private CompletableFuture<?> addToOutbox(String region, ReadingBatch batch, Priority priority) {
+        if (outboxSizeBytes.getAsLong() >= outboxCapacityBytes / 2) {
+            return localSink.submitBatch(batch, priority).thenCompose(_ -> CompletableFuture.allOf(
+                    OutboxReferences.createReferences(batch).stream()
+                            .map(references -> appendBatch(region, references))
+                            .toArray(CompletableFuture<?>[]::new)));
+        }
         var entry = OutboxBatch.newBuilder()
-                .setDestinationRegion(region)
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
         batch.forEachChunk((_, bytes, offset, length) -> entry.setEndMillis(Math.max(
                 entry.getEndMillis(),
                 ReadingChunk.parseChunk(bytes, offset, length).getEndMillis())));
-        return log.appendEntry(
-                ReadingsStateMachine.createEntry().setAddToOutbox(entry).build().toByteArray());
+        return appendBatch(region, entry);
+    }
+
+    private CompletableFuture<?> appendBatch(String region, OutboxBatch.Builder batch) {
+        return log.appendEntry(ReadingsStateMachine.createEntry().setAddToOutbox(batch.setDestinationRegion(region)).build().toByteArray());
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.protocol.message.Reading;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
@@ -33,7 +34,7 @@ public final class ReadingForwarder {
     private final Function<ForwardedReadings, ForwardingReply> destination;
     private final ControlPlane control;
     private final ReplicatedLog log;
-    private final ReadingOutbox outbox;
+    private final ReadingsStateMachine readings;
     private final ReadingSink localSink;
     private boolean hasReportedFailure;
 
@@ -44,14 +45,14 @@ public final class ReadingForwarder {
             Function<ForwardedReadings, ForwardingReply> destination,
             ControlPlane control,
             ReplicatedLog log,
-            ReadingOutbox outbox,
+            ReadingsStateMachine readings,
             ReadingSink localSink) {
         this.region = region;
         this.destinationRegion = destinationRegion;
         this.destination = destination;
         this.control = control;
         this.log = log;
-        this.outbox = outbox;
+        this.readings = readings;
         this.localSink = localSink;
     }
 
@@ -59,7 +60,7 @@ public final class ReadingForwarder {
     public void deliverOutbox() {
         try {
             while (log.getStatus().isLeader()) {
-                List<OutboxBatch> batches = outbox.peekBatches(destinationRegion, ReadingBatch.MAX_BYTES);
+                List<OutboxBatch> batches = readings.getOutbox().peekBatches(destinationRegion, ReadingBatch.MAX_BYTES);
                 if (batches.isEmpty()) {
                     break;
                 }
@@ -82,17 +83,17 @@ public final class ReadingForwarder {
         control.startReadBarrier().join();
         DeviceRegistry registry = control.getState().getRegistry();
         var request = ForwardedReadings.newBuilder().setSenderRegion(region);
+        ReadingBatch.ChunkConsumer addChunk = (deviceIndex, bytes, offset, length) -> {
+            Reading last = ReadingChunk.parseChunk(bytes, offset, length).toReadings().getLast();
+            request.addChunksBuilder()
+                    .setDeviceId(registry.getDeviceId(deviceIndex))
+                    .setEncoded(ByteString.copyFrom(bytes, offset, length))
+                    .setAdoptionMillis(registry.getNextAdoptionMillis(deviceIndex, ReadingMarkers.getOwnershipMillis(last)));
+        };
         for (OutboxBatch batch : batches) {
-            ReadingBatch.forEachChunk(
-                    ByteBuffer.wrap(batch.getPackedChunks().toByteArray()),
-                    (deviceIndex, bytes, offset, length) -> request.addChunksBuilder()
-                            .setDeviceId(registry.getDeviceId(deviceIndex))
-                            .setEncoded(ByteString.copyFrom(bytes, offset, length))
-                            .setAdoptionMillis(registry.getNextAdoptionMillis(
-                                    deviceIndex,
-                                    ReadingMarkers.getOwnershipMillis(ReadingChunk.parseChunk(bytes, offset, length)
-                                            .toReadings()
-                                            .getLast()))));
+            ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.getPackedChunks().toByteArray()), addChunk);
+            // The readings were stored before the entry that refers to them, which this node has applied.
+            OutboxReferences.forEachChunk(batch, readings, batch.getLogIndex(), addChunk);
         }
         ForwardingReply reply = destination.apply(request.build());
 

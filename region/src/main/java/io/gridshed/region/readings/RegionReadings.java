@@ -134,7 +134,7 @@ public final class RegionReadings implements AutoCloseable {
                                         .forwardReadings(request)),
                 control,
                 log,
-                stateMachine.getOutbox(),
+                stateMachine,
                 uploads.localSink());
         tasks.repeatTask("readings-forwarding-" + region.name(), FORWARDING_PERIOD, forwarder::deliverOutbox);
     }

@@ -231,22 +231,20 @@ class ReadingForwardingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "The outbox holds 256 MiB, so further moved devices keep their readings, and drop them after 48 hours",
-            withExceptions = AssertionError.class)
-    void takesTheReadingsOfAMovedDeviceBehindThoseOfHalfAMillionOthers() {
+    void takesTheReadingsOfAMovedDeviceBehindThoseOfHalfAMillionOthers() throws IOException {
         moveDevice(north, south, toMillis(3));
-        // 48 hours of one device's readings take about 770 bytes.
-        long outboxSizeBytes = 500_000 * 770L;
-        var sink = new OwnerRoutingSink(
-                south.localSink,
-                south.getState(),
-                south.log::appendEntry,
-                () -> outboxSizeBytes,
-                OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES);
+        long capacityBytes = OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES;
+        south.sink = new OwnerRoutingSink(south.localSink, south.getState(), south.log::appendEntry, () -> capacityBytes / 2, capacityBytes);
 
-        assertThat(sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS)).isTrue();
+        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS)).isTrue();
+        south.uploadChunk(createCurtailedChunk(4));
+        assertThat(south.readings.getOutbox().listBatches()).allMatch(batch -> batch.getPackedChunks().isEmpty());
+        assertThat(south.readings.getOutbox().getSizeBytes() * 500_000).isLessThan(capacityBytes / 2);
+        south.restartFromSnapshot();
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2, 3);
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
     }
 
     /** Returns {@link #ALL_READINGS} with a status that reports a curtailment in the first {@code curtailedCount}. */
@@ -327,7 +325,7 @@ class ReadingForwardingTest {
         }
 
         void deliverOutbox(String region, Function<ForwardedReadings, ForwardingReply> call) {
-            new ReadingForwarder(name, region, call, this, log, readings.getOutbox(), localSink).deliverOutbox();
+            new ReadingForwarder(name, region, call, this, log, readings, localSink).deliverOutbox();
         }
 
         ForwardingReply receiveReadings(ForwardedReadings request) {

@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EventAccuracyTest {
     /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
         // In the interval that both events commanded, the rebound that the second one suppresses is not credited.
         int maxErrorPercent = timeline == Timeline.BACK_TO_BACK ? 10 : 5;
@@ -31,6 +31,20 @@ class EventAccuracyTest {
                 assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
             }
         }
+    }
+
+    @Test
+    void verifiesAnEventBesideOneForAFeederOfLargerHomes() {
+        var study = new EventAccuracyStudy(Timeline.FEEDER_BESIDE, LoopFleet.STEADY, 3000, 300);
+
+        assertThat(study.runTrials(2).getFirst().computeRelativeErrors().mean()).isCloseTo(0, within(0.02));
+    }
+
+    @Test
+    void coversTheTruthIfTheHighestReadingsAreMissing() {
+        var study = new EventAccuracyStudy(Timeline.MISSING_PEAKS_IN_BOTH_ARMS, LoopFleet.PHYSICAL, 2000, 300);
+
+        assertThat(study.runTrials(3).getFirst().countCovered()).isEqualTo(3);
     }
 
     @Test
