@@ -85,11 +85,14 @@ final class VersionCollector {
             throw reportFailures(failures);
         }
         ResultVersion version = versions.publishVersion(request.getEventId(), answers, this::isSuccessor);
-        List<String> answeredRegions =
-                Lists.transform(answers, answer -> answer.manifest().region());
-        List<String> staleRegions = version.listRegionalManifests().stream()
-                .map(RegionalManifest::region)
-                .filter(region -> !answeredRegions.contains(region))
+        // An answer that does not continue the listed chain was dropped, so its region is stale too.
+        List<String> staleRegions = version.regions().stream()
+                .filter(listed -> answers.stream()
+                        .noneMatch(answer -> answer.manifest()
+                                        .region()
+                                        .equals(listed.manifest().region())
+                                && (answer.hash().equals(listed.hash()) || isSuccessor(answer, listed))))
+                .map(listed -> listed.manifest().region())
                 .toList();
         return staleRegions.isEmpty() ? version : new ResultVersion(version.event(), version.regions(), staleRegions);
     }

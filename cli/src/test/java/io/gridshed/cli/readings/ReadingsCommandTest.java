@@ -155,7 +155,9 @@ class ReadingsCommandTest {
         assertThat(readValues("b")).containsExactly(11, 20, null);
 
         sendFile(HEADER + formatRow("b", 0, "12"), "readings", "correct", "--reason=second opinion");
-        assertThat(sendFile(changed, "readings", "correct", "--reason=meter fault", "--idempotency-key=k1").output()).contains("0 counted, 1 repeated");
+        assertThat(sendFile(changed, "readings", "correct", "--reason=meter fault", "--idempotency-key=k1")
+                        .output())
+                .contains("0 counted, 1 repeated");
         assertThat(readValues("b")).containsExactly(12, 20, null);
         assertThat(runCommand("audit", "list").output()).contains("correct_readings", "meter fault");
     }

@@ -100,12 +100,19 @@ class ResultMethodTest extends OneRegionFixture {
     @Test
     void flagsAndAuditsARowWhoseWindowEndsInASplitReading() {
         List<Reading> readings = ResultCluster.createReadings();
-        readings.replaceAll(reading -> (reading.deviceIndex() == TREATED.getFirst() && reading.hour() == 1) || reading.hour() < 0
+        readings.replaceAll(reading -> (reading.deviceIndex() == TREATED.getFirst() && reading.hour() == 1)
+                        || reading.hour() < 0
                 ? new Reading(reading.deviceIndex(), reading.hour(), reading.wattHours(), SimulatedRegion.Kind.SPLIT)
                 : reading);
         cluster.runEvent(readings);
 
-        assertThat(cluster.client.requestVersion("E1").event().manifest().totals().flagCounts()).containsEntry("split_readings", 1L);
+        assertThat(cluster.client
+                        .requestVersion("E1")
+                        .event()
+                        .manifest()
+                        .totals()
+                        .flagCounts())
+                .containsEntry("split_readings", 1L);
         assertThat(exportAndAudit("E1")).contains("PASSED");
     }
 
@@ -228,6 +235,25 @@ class ResultMethodTest extends OneRegionFixture {
         assertThat(version.event().manifest().totals().shedWh()).isEqualTo(900);
         assertThat(version.event().manifest().totals().flagCounts()).containsEntry("unadjusted", 1L);
         assertThat(exportAndAudit("E2")).contains("PASSED");
+    }
+
+    /** Only the earlier event's rebound is in the later one's adjustment period. */
+    @Test
+    void takesNoAdjustmentFromTheReboundOfAnEarlierEvent() {
+        north.startEvent("E1", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.advanceTime(Duration.ofHours(4));
+        north.startEvent("E2", Duration.ofHours(1), 0, TREATED);
+        north.advanceTime(Duration.ofHours(1));
+        north.addReadings(IntStream.rangeClosed(-14 * 24, 5)
+                .mapToObj(hour ->
+                        new Reading(TREATED.getFirst(), hour, hour == 0 || hour == 5 ? 0 : hour == 1 ? 1800 : 900))
+                .toList());
+
+        ResultVersion version =
+                cluster.client.changeMethod("E2", new MethodChangeRequest("pjm_4_of_5", "Tariff", true));
+
+        assertThat(version.event().manifest().totals().shedWh()).isEqualTo(900);
     }
 
     /** The two devices without history form a stratum, whose control has no reading in the rebound period. */

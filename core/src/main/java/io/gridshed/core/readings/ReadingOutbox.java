@@ -43,7 +43,10 @@ public final class ReadingOutbox {
         List<OutboxBatch> oldest = new ArrayList<>();
         long totalBytes = 0;
         for (OutboxBatch batch : getBatches(region)) {
-            totalBytes += batch.getPackedChunks().size() + batch.getStoredReadingCountsList().stream().mapToLong(count -> (long) count * MAX_STORED_READING_BYTES).sum();
+            totalBytes += batch.getPackedChunks().size()
+                    + batch.getStoredReadingCountsList().stream()
+                            .mapToLong(count -> (long) count * MAX_STORED_READING_BYTES)
+                            .sum();
             if (totalBytes > maxBytes && !oldest.isEmpty()) {
                 break;
             }

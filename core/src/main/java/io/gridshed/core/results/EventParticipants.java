@@ -231,7 +231,8 @@ public final class EventParticipants {
                 .filter(offset -> {
                     long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
                     long storedIndex = member.isTreated() ? statuses.getStoredIndex(deviceIndex, offset) : 0;
-                    return !registry.isOwnedAt(deviceIndex, ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
+                    return !registry.isOwnedAt(
+                            deviceIndex, ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
                 })
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();

@@ -39,7 +39,7 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                 && times.getStartMillis() >= plannedBeginMillis) {
             beginMillis = plannedBeginMillis;
         }
-        boolean hasCurtailed = beginMillis < hardEndMillis;
+        boolean hasCurtailed = beginMillis < hardEndMillis && !event.wasFinishedBy(beginMillis - 1);
         long startMillis = roundDown(times.getStartMillis(), intervalMillis);
         long endMillis = roundUp(times.getEndMillis(), intervalMillis);
         if (times.getEndMillis() <= times.getStartMillis()) {

@@ -81,7 +81,7 @@ final class IntervalOwnership {
         }
     }
 
-    /** Intervals of an adjustment period, outside the measured ones, in which another event commanded {@code devices}. */
+    /** Intervals of an adjustment period, outside the measured ones, in which another event commanded {@code devices} or they rebounded. */
     private record AdjustmentOverlap(RoaringBitmap devices, IntervalRange intervals) {}
 
     private final VerificationParameters parameters;
@@ -122,7 +122,8 @@ final class IntervalOwnership {
 
     private void addAdjustmentOverlaps(RegionEvent other, EventWindow window) {
         int otherStart = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampInStartMillis()));
-        int otherEnd = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampOutEndMillis()));
+        int otherEnd = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampOutEndMillis()))
+                + parameters.countReboundIntervals();
         for (IntervalRange period : parameters.listAdjustmentRanges()) {
             boolean isBeforeWindow = period.start() < 0;
             int start =

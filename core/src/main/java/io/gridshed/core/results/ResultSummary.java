@@ -118,8 +118,16 @@ public final class ResultSummary {
         double factor = computeSkewnessFactor(degreesOfFreedom);
         double variance = factor * factor * samplingVariance + computeHandoverVariance();
         if (parameters.resolveMethodVersion() >= 3) {
-            // A device without two controls of its own has a sampling error too, which only its own figure can indicate.
-            variance += computeMissingVariance() + treated.getSquaredNoMarginShedSum();
+            // The limits extrapolate the margin to all expected intervals and apply Student's t. Neither is meant for
+            // this term.
+            double missingScale = (double) treated.getMeasuredIntervalCount()
+                    / (double) Math.max(1, treated.getExpectedIntervalCount())
+                    * ResultTotals.NORMAL_QUANTILE_975
+                    / VarianceSum.computeQuantile(degreesOfFreedom);
+            variance += missingScale * missingScale * computeMissingVariance();
+            // A device without two controls of its own has a sampling error too, which only its own figure can
+            // indicate.
+            variance += treated.getSquaredNoMarginShedSum();
         }
         return Math.sqrt(variance);
     }
@@ -131,12 +139,15 @@ public final class ResultSummary {
     private double computeMissingVariance() {
         long unfinishedCount = parameters.resolveEventFacts().unfinishedIntervalCount();
         long measuredCount = treated.getMeasuredIntervalCount();
-        double treatedMissingCount = (double) Math.max(0, treated.getExpectedIntervalCount() - measuredCount - unfinishedCount * rows.getTreatedCount());
-        double controlMissingFraction = (double) Math.max(0, rows.controlMissingIntervalCount - unfinishedCount * rows.controlCount)
-                / (double) Math.max(1, rows.controlCount * parameters.countWindowIntervals());
+        double treatedMissingCount = (double) Math.max(
+                0, treated.getExpectedIntervalCount() - measuredCount - unfinishedCount * rows.getTreatedCount());
+        double controlMissingFraction =
+                (double) Math.max(0, rows.controlMissingIntervalCount - unfinishedCount * rows.controlCount)
+                        / (double) Math.max(1, rows.controlCount * parameters.countWindowIntervals());
         double unmatchedCount = controlMissingFraction * (double) measuredCount;
         return (treatedMissingCount * treatedMissingCount + unmatchedCount * unmatchedCount)
-                * treated.getSquaredShedSum() / (double) Math.max(1, measuredCount);
+                * treated.getSquaredShedSum()
+                / (double) Math.max(1, measuredCount);
     }
 
     private double computeSkewnessFactor(long degreesOfFreedom) {

@@ -36,7 +36,7 @@ public record ResultTotals(
         @Nullable RampShed ramps,
         @Nullable Coverage coverage,
         @Nullable ReducedHoldout reducedHoldout) {
-    private static final double NORMAL_QUANTILE_975 = 1.96;
+    static final double NORMAL_QUANTILE_975 = 1.96;
 
     public ResultTotals {
         flagCounts = ImmutableSortedMap.copyOf(flagCounts);

@@ -34,7 +34,8 @@ final class ScopeStrata {
             EventScope scope = other.getSpec().getScope();
             if (scope.getFeedersCount() + scope.getSubstationsCount() > 0
                     && RoaringBitmap.intersects(other.selectedDevices(), strata.getCandidates())
-                    && EventWindow.computeWindow(other, parameters.intervalSeconds()).overlapsWindow(parameters)) {
+                    && EventWindow.computeWindow(other, parameters.intervalSeconds())
+                            .overlapsWindow(parameters)) {
                 feeders.addAll(scope.getFeedersList());
                 substations.addAll(scope.getFeedersCount() == 0 ? scope.getSubstationsList() : List.of());
                 unavailable.or(other.selectedDevices());
@@ -48,12 +49,15 @@ final class ScopeStrata {
         for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
             var inScope = new RoaringBitmap();
             strata.getMembers(stratum).forEach((int deviceIndex) -> {
-                if (feeders.contains(registry.getFeeder(deviceIndex)) || substations.contains(registry.getSubstation(deviceIndex))) {
+                if (feeders.contains(registry.getFeeder(deviceIndex))
+                        || substations.contains(registry.getSubstation(deviceIndex))) {
                     inScope.add(deviceIndex);
                 }
             });
             RoaringBitmap outOfScope = RoaringBitmap.andNot(strata.getMembers(stratum), inScope);
-            if (!outOfScope.isEmpty() && isMeasurable(inScope, treated, unavailable) && isMeasurable(outOfScope, treated, unavailable)) {
+            if (!outOfScope.isEmpty()
+                    && isMeasurable(inScope, treated, unavailable)
+                    && isMeasurable(outOfScope, treated, unavailable)) {
                 separated.or(inScope);
             }
         }
@@ -61,6 +65,7 @@ final class ScopeStrata {
     }
 
     private static boolean isMeasurable(RoaringBitmap part, RoaringBitmap treated, RoaringBitmap unavailable) {
-        return !RoaringBitmap.intersects(part, treated) || RoaringBitmap.andNotCardinality(part, unavailable) >= MIN_CONTROL_COUNT;
+        return !RoaringBitmap.intersects(part, treated)
+                || RoaringBitmap.andNotCardinality(part, unavailable) >= MIN_CONTROL_COUNT;
     }
 }

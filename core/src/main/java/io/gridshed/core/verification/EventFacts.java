@@ -34,7 +34,9 @@ public record EventFacts(
      * divided stratum has its number plus the number of strata.
      */
     public int findFirstInterval(int stratum) {
-        return stratum >= 0 && !firstIntervals.isEmpty() ? firstIntervals.get(stratum % firstIntervals.size()) : -rampInIntervalCount;
+        return stratum >= 0 && !firstIntervals.isEmpty()
+                ? firstIntervals.get(stratum % firstIntervals.size())
+                : -rampInIntervalCount;
     }
 
     public int countUsedHoldout(int stratum) {

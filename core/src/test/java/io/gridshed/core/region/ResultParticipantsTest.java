@@ -246,6 +246,17 @@ class ResultParticipantsTest {
     }
 
     @Test
+    void makesNoEventDayOfAnEventThatIsCancelledWithARampBeforeItsStart() {
+        startEvent(createTimedSpec("A", 5, 60));
+        region.advanceTo(toMillis(2));
+        region.deliverEvent(
+                createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true).setCancelRampMillis(600_000));
+
+        assertThat(EventWindow.computeWindow(region.getEvent("A"), 60).listDates(ZoneOffset.UTC))
+                .isEmpty();
+    }
+
+    @Test
     void leavesALongPostponementOutOfTheRampIn() {
         int weekMinutes = 7 * 24 * 60;
         startEvent(createTimedSpec("A", 5, 10).setRampInMillis(300_000));

@@ -41,14 +41,16 @@ final class OutboxReferences {
     }
 
     /** Passes the readings that {@code batch} refers to to {@code consumer}. */
-    static void forEachChunk(OutboxBatch batch, ReadingSource source, long readingsIndex, ReadingBatch.ChunkConsumer consumer) {
+    static void forEachChunk(
+            OutboxBatch batch, ReadingSource source, long readingsIndex, ReadingBatch.ChunkConsumer consumer) {
         for (int run = 0; run < batch.getStoredDeviceIndexesCount(); run++) {
             int deviceIndex = batch.getStoredDeviceIndexes(run);
             long startMillis = batch.getStoredStartSeconds(run) * 1000;
             long endMillis = startMillis + batch.getStoredReadingCounts(run) * 1000L * source.getIntervalSeconds();
             var query = new ReadingQuery(readingsIndex, deviceIndex, deviceIndex + 1, startMillis, endMillis);
             ReadingChunk.encodeAll(source.getIntervalSeconds(), readRun(source, query.withAppliedIndexes()))
-                    .forEach(chunk -> consumer.acceptChunk(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length));
+                    .forEach(chunk ->
+                            consumer.acceptChunk(deviceIndex, chunk.getEncoded(), 0, chunk.getEncoded().length));
         }
     }
 

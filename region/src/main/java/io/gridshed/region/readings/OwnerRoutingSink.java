@@ -132,13 +132,13 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     private CompletableFuture<?> addToOutbox(String region, ReadingBatch batch, Priority priority) {
         if (outboxSizeBytes.getAsLong() >= outboxCapacityBytes / 2) {
-            return localSink.submitBatch(batch, priority).thenCompose(_ -> CompletableFuture.allOf(
-                    OutboxReferences.createReferences(batch).stream()
+            return localSink
+                    .submitBatch(batch, priority)
+                    .thenCompose(_ -> CompletableFuture.allOf(OutboxReferences.createReferences(batch).stream()
                             .map(references -> appendBatch(region, references))
                             .toArray(CompletableFuture<?>[]::new)));
         }
-        var entry = OutboxBatch.newBuilder()
-                .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
+        var entry = OutboxBatch.newBuilder().setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));
         batch.forEachChunk((_, bytes, offset, length) -> entry.setEndMillis(Math.max(
                 entry.getEndMillis(),
                 ReadingChunk.parseChunk(bytes, offset, length).getEndMillis())));
@@ -146,6 +146,9 @@ public final class OwnerRoutingSink implements ReadingSink {
     }
 
     private CompletableFuture<?> appendBatch(String region, OutboxBatch.Builder batch) {
-        return log.appendEntry(ReadingsStateMachine.createEntry().setAddToOutbox(batch.setDestinationRegion(region)).build().toByteArray());
+        return log.appendEntry(ReadingsStateMachine.createEntry()
+                .setAddToOutbox(batch.setDestinationRegion(region))
+                .build()
+                .toByteArray());
     }
 }

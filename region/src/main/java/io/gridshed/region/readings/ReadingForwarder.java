@@ -1,14 +1,13 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.protocol.message.Reading;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingMarkers;
-import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
 import io.gridshed.core.readings.proto.OutboxRemoval;
+import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
@@ -84,11 +83,13 @@ public final class ReadingForwarder {
         DeviceRegistry registry = control.getState().getRegistry();
         var request = ForwardedReadings.newBuilder().setSenderRegion(region);
         ReadingBatch.ChunkConsumer addChunk = (deviceIndex, bytes, offset, length) -> {
-            Reading last = ReadingChunk.parseChunk(bytes, offset, length).toReadings().getLast();
+            Reading last =
+                    ReadingChunk.parseChunk(bytes, offset, length).toReadings().getLast();
             request.addChunksBuilder()
                     .setDeviceId(registry.getDeviceId(deviceIndex))
                     .setEncoded(ByteString.copyFrom(bytes, offset, length))
-                    .setAdoptionMillis(registry.getNextAdoptionMillis(deviceIndex, ReadingMarkers.getOwnershipMillis(last)));
+                    .setAdoptionMillis(
+                            registry.getNextAdoptionMillis(deviceIndex, ReadingMarkers.getOwnershipMillis(last)));
         };
         for (OutboxBatch batch : batches) {
             ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.getPackedChunks().toByteArray()), addChunk);

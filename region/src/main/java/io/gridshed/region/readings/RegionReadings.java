@@ -7,6 +7,7 @@ import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
+import io.gridshed.core.results.EventWindow;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
@@ -148,8 +149,16 @@ public final class RegionReadings implements AutoCloseable {
     /** A failed append needs no handling: the next period repeats it. */
     static void proposeExpiry(ControlPlane control, ReplicatedLog log, ReadingValidator validator) {
         if (log.getStatus().isLeader() && control.isClockConfirmed()) {
+            long retentionStartMillis = validator.getRetentionStartMillis();
+            // Only a published version pins an event's readings, and an event can be longer than the retention period.
+            long beforeMillis = control.getState().getEvents().stream()
+                    .filter(event -> !event.wasFinishedBy(retentionStartMillis))
+                    .mapToLong(event -> EventWindow.computeWindow(
+                                    event, validator.grid().getIntervalSeconds())
+                            .rampInStartMillis())
+                    .reduce(retentionStartMillis, Math::min);
             var _ = log.appendEntry(ReadingsStateMachine.createEntry()
-                    .setExpireBeforeMillis(validator.getRetentionStartMillis())
+                    .setExpireBeforeMillis(beforeMillis)
                     .build()
                     .toByteArray());
         }

@@ -43,7 +43,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One device moves between three cells. Its reading for interval n is n Wh. */
 class ReadingForwardingTest {
@@ -234,11 +233,14 @@ class ReadingForwardingTest {
     void takesTheReadingsOfAMovedDeviceBehindThoseOfHalfAMillionOthers() throws IOException {
         moveDevice(north, south, toMillis(3));
         long capacityBytes = OwnerRoutingSink.DEFAULT_OUTBOX_CAPACITY_BYTES;
-        south.sink = new OwnerRoutingSink(south.localSink, south.getState(), south.log::appendEntry, () -> capacityBytes / 2, capacityBytes);
+        south.sink = new OwnerRoutingSink(
+                south.localSink, south.getState(), south.log::appendEntry, () -> capacityBytes / 2, capacityBytes);
 
-        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS)).isTrue();
+        assertThat(south.sink.hasCapacityFor(south.getDeviceIndex(), ALL_READINGS))
+                .isTrue();
         south.uploadChunk(createCurtailedChunk(4));
-        assertThat(south.readings.getOutbox().listBatches()).allMatch(batch -> batch.getPackedChunks().isEmpty());
+        assertThat(south.readings.getOutbox().listBatches())
+                .allMatch(batch -> batch.getPackedChunks().isEmpty());
         assertThat(south.readings.getOutbox().getSizeBytes() * 500_000).isLessThan(capacityBytes / 2);
         south.restartFromSnapshot();
         south.deliverTo(north);

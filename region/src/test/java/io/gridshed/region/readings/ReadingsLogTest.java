@@ -22,6 +22,10 @@ import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.UploadEntry;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -167,6 +171,37 @@ class ReadingsLogTest {
         control.isClockConfirmed = true;
         RegionReadings.proposeExpiry(control, log, validator);
         assertThatThrownBy(() -> readInterval(readings, cut, 0)).isInstanceOf(ReadingsExpiredException.class);
+    }
+
+    @Test
+    void keepsTheReadingsOfAnEventThatOutlastsTheRetentionPeriod() {
+        long cut = uploadChunk(0, createChunk(0, 5));
+        var control = new FakeControlPlane() {
+            @Override
+            public long getRegionTimeMillis() {
+                return toMillis(0) + Duration.ofDays(103).toMillis();
+            }
+        };
+        control.applyEntry(RegionStateMachine.createEntry(toMillis(0)).setInitializeCellId("north"));
+        control.applyEntry(RegionStateMachine.createEntry(toMillis(0))
+                .setRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(1)
+                        .setSetEpoch(SetEpoch.newBuilder().setCellId("north").setEpoch(1))));
+        control.applyEntry(RegionStateMachine.createEntry(toMillis(0))
+                .setEventSpec(EventSpec.newBuilder()
+                        .setEventId("E1")
+                        .setRevision(1)
+                        .setTargetWatts(1000)
+                        .setStartMillis(toMillis(0))
+                        .setEndMillis(toMillis(0) + Duration.ofDays(7).toMillis())));
+
+        RegionReadings.proposeExpiry(
+                control,
+                log,
+                new ReadingValidator(
+                        GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(0, 24_000), control::getRegionTimeMillis));
+
+        assertThat(readInterval(readings, cut, 0).getEnergyWattHours(0, 0)).isEqualTo(5);
     }
 
     @Test

@@ -1,19 +1,19 @@
 package io.gridshed.simulator.dispatch;
 
-import io.gridshed.core.verification.DeviceReadings;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.Arrays;
 import com.google.common.math.Stats;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Compares verified totals with the truth over many seeds, for events that the real planner runs in simulated time. */
 record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
@@ -81,7 +81,8 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
                 },
                 Integer.parseInt(arguments[2]),
                 Integer.parseInt(arguments[3]));
-        List<Outcome> outcomes = study.runTrials(arguments.length > 5 ? Long.parseLong(arguments[5]) : 1, Integer.parseInt(arguments[4]));
+        List<Outcome> outcomes = study.runTrials(
+                arguments.length > 5 ? Long.parseLong(arguments[5]) : 1, Integer.parseInt(arguments[4]));
         for (int index = 0; index < outcomes.size(); index++) {
             Outcome outcome = outcomes.get(index);
             Stats errors = outcome.computeRelativeErrors();
@@ -140,19 +141,27 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         return switch (timeline) {
             case FEEDER_BESIDE -> {
                 devices.stream()
-                        .filter(device -> region.state.getRegistry().getFeeder(device.deviceIndex()).equals("f0"))
+                        .filter(device -> region.state
+                                .getRegistry()
+                                .getFeeder(device.deviceIndex())
+                                .equals("f0"))
                         .map(DeviceReadings::energyWh)
-                        .forEach(energyWh -> Arrays.setAll(energyWh, offset -> energyWh[offset] + FEEDER_EXTRA_WATTS * intervalSeconds / 3600));
+                        .forEach(energyWh -> Arrays.setAll(
+                                energyWh, offset -> energyWh[offset] + FEEDER_EXTRA_WATTS * intervalSeconds / 3600));
                 yield devices;
             }
             case MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS -> {
                 RoaringBitmap treated = region.getEvent("E1").selectedDevices();
                 List<DeviceReadings> affected = devices.stream()
                         .filter(device -> timeline != Timeline.MISSING_PEAKS || treated.contains(device.deviceIndex()))
-                        .sorted(Comparator.comparingInt(device -> -Arrays.stream(device.energyWh(), 0, 1200 / intervalSeconds).sum()))
+                        .sorted(Comparator.comparingInt(
+                                device -> -Arrays.stream(device.energyWh(), 0, 1200 / intervalSeconds)
+                                        .sum()))
                         .toList();
                 Set<DeviceReadings> missing = Set.copyOf(affected.subList(0, affected.size() * MISSING_PERCENT / 100));
-                yield devices.stream().filter(device -> !missing.contains(device)).toList();
+                yield devices.stream()
+                        .filter(device -> !missing.contains(device))
+                        .toList();
             }
             default -> devices;
         };
@@ -160,7 +169,8 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
 
     private void runTimeline(ClosedLoop loop, LoopRegion region) {
         switch (timeline) {
-            case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS -> loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
+            case SINGLE, MISSING_PEAKS, MISSING_PEAKS_IN_BOTH_ARMS ->
+                loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
             case OVERLAPPING, DISPLACING -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1010));
                 loop.submitEvent(

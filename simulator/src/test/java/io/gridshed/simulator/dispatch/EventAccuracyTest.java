@@ -14,7 +14,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EventAccuracyTest {
     /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
         // In the interval that both events commanded, the rebound that the second one suppresses is not credited.
         int maxErrorPercent = timeline == Timeline.BACK_TO_BACK ? 10 : 5;

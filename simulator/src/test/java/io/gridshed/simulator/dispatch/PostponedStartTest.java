@@ -38,7 +38,8 @@ class PostponedStartTest {
         assertChargedOnce(curtailedIndexes);
 
         loop.runUntil(2400);
-        VerifiedLoop.Comparison comparison = verified.verifyEvents(60, readings -> readings).getFirst();
+        VerifiedLoop.Comparison comparison =
+                verified.verifyEvents(60, readings -> readings).getFirst();
         ResultTotals totals = comparison.totals();
 
         assertChargedOnce(curtailedIndexes);

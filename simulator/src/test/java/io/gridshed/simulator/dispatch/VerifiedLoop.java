@@ -1,6 +1,5 @@
 package io.gridshed.simulator.dispatch;
 
-import java.util.function.UnaryOperator;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.region.RegionEvent;
@@ -31,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -72,7 +72,9 @@ final class VerifiedLoop {
     /** Returns a comparison for each event, in the order of their identifiers. */
     List<Comparison> verifyEvents(int intervalSeconds, UnaryOperator<List<DeviceReadings>> distortReadings) {
         var ledgers = new ShedLedgers();
-        var readings = new InMemoryReadings(distortReadings.apply(IntStream.range(0, timelines.size()).mapToObj(index -> replayDevice(index, intervalSeconds, ledgers)).toList()));
+        var readings = new InMemoryReadings(distortReadings.apply(IntStream.range(0, timelines.size())
+                .mapToObj(index -> replayDevice(index, intervalSeconds, ledgers))
+                .toList()));
         return region.state.getEvents().stream()
                 .map(RegionEvent::getEventId)
                 .sorted()
