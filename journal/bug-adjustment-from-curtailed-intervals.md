@@ -7,6 +7,6 @@
 **Fix.** In method version 3, a row's `excluded_intervals` also list those of the adjustment period in which another event that selected the device ran. The row is then `unadjusted`,
 as for a missing reading. We rejected moving the period before the first event, since the tariffs' descriptions that we follow do not say how.
 
-**What remains.** The earlier event's rebound can still raise an adjustment, and the fallback of `control_group` does not exclude unmeasured intervals.
+**What remains.** The earlier event's rebound was [excluded later](leads-of-results.md). The fallback of `control_group` does not exclude unmeasured intervals.
 
 **Test.** `ResultMethodTest.takesNoAdjustmentFromTheCurtailedHoursOfAnEarlierEvent`.

@@ -25,8 +25,6 @@ That fix caused two regressions, which an independent test of payments found:
 
 **Cost.** A further read of the event's intervals, and of a lease before them, for devices that events share.
 
-**What remains.** A device that is moved while it is offline also keeps obeying for the rest of its lease. Those intervals belong to its new region, where no event commanded it.
-Without a status, the upload is only a hint. A device that uploads several intervals at a time, or an import that starts within the lease, can still be taken for offline,
-and a backlog that is split over several uploads is credited only up to the end of the one that holds the release.
+**What remained** was fixed later: [devices that are moved while offline](bug-moved-offline-device-unpaid.md), and [periodic uploads and backlogs in parts](bug-uploads-without-status.md).
 
 **Tests.** `ResultParticipantsTest`, and the simulation's checks that a curtailed or commanded interval counts for some event.

@@ -1,0 +1,21 @@
+# What a device shed after it was moved offline was paid to nobody
+
+**Found by** an independent test of payments: in its random runs, 15 of 3,195 curtailed intervals counted for no event because of a move.
+
+**Cause.** A reading belonged to the owner at the start of its interval. An offline device obeys its former region for the rest of its lease, and in its new region no event had commanded it.
+
+**Fix.** `ReadingOwnership` assigns a reading of the first 15 minutes to the former region if it reports curtailed seconds, or has no status while the move ended a curtailment, unless the new
+region selected the device before the interval's end. The reading is forwarded with a marker in place of its sequence number, and each region credits by the marked time. A correction follows it with `--owner-region`.
+
+| Option | Verdict |
+|---|---|
+| Move the boundary to the lease's end for every curtailed device | The new region could not pay an online device for 15 minutes |
+| Let the former region credit each curtailed reading that it holds | Lagging nodes of 0.2.0 stored such readings twice |
+| A marker without a time | Circulates when a device returns within one lease |
+| A marker with the time before the adoption | Chosen. Each hop moves it back, so forwarding ends |
+
+**Cost.** An online device without a status, if its move ends a curtailment, counts in its former region for 15 minutes more, with its rebound, as any released device does.
+Readings that 0.2.0 has stored carry no marker, so their shed stays unpaid.
+
+**Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../docs/development.md#random-payments).
+The simulation's check that the owner has each reading now takes the owner at the marked time.

@@ -1,0 +1,16 @@
+# Periodic uploads were taken for an outage, and a backlog in parts was not
+
+**Found by** reading the fix of [displaced offline devices](bug-displaced-offline-device-unpaid.md). Without a status, a device that uploads several intervals at once had a short emergency's
+rebound charged to the first event. A backlog in several uploads was credited only to the end of its first part.
+
+**Cause.** The evidence of an outage was that one upload held all readings since the release.
+
+**Fix.** The evidence is now that those readings came in uploads at least twice as long as the device's upload before the lease. Lengths are capped at an hour, so that two events see the same ones.
+Calling every upload of more than two readings a backlog would miss an outage of 10 minutes with the default interval.
+
+**Cost.** Results read two more hours of shared devices' readings.
+
+**What remains.** An outage that is shorter than two of a device's periodic uploads leaves the same readings in the same entries as no outage, so it cannot be shown. The commands as given then decide.
+A periodic uploader that has just booted has no earlier upload, and is taken for offline.
+
+**Tests.** `ResultParticipantsTest.followsTheCommandsOfADeviceWithoutStatusThatUploadsSeveralIntervalsAtOnce` and `creditsABacklogWithoutStatusThatArrivesInSeveralUploads`.
