@@ -14,7 +14,7 @@ Suspicions of independent tests and of earlier fixes, and what became of each.
 | One curtailed interval after such a cancel counted for no event | Not reproduced in the random payments. The fix above removes the suspected cause, the ramp of an event that never began. The earlier checker also took a ramp for no credit. |
 | A reused idempotency key with another body | [Fixed](bug-reused-key-of-result-requests.md) |
 | A postponement that reaches a region after the old start | [Fixed](bug-late-postponement-settles-pause.md) |
-| `results request` succeeds although the center dropped the region's version, which did not continue its chain | Reproduced and fixed: the region is in `stale_regions`. `ResultRecoveryTest.namesARegionAsStaleWhoseVersionDoesNotContinueTheListedOne` |
+| `results request` succeeds although the center dropped the region's version, which did not continue its chain | Reproduced and fixed: the region is in `stale_regions`. `ResultVersionsTest.keepsTheListedVersionWhenARebuiltCellNumbersItsVersionsAgain` |
 | An event's unsettled periods take an offline device from the next event after a displacement, a replacement or in a ramp-out | Refuted by `IntervalOwnership.selectAssignments`, where a window precedes both whatever ended the first event. `ResultParticipantsTest` has the cancel, the ramp and the end. |
 | Offline devices stay in the next event's controls while they leave its treated arm | Refuted by the same rule: after the first event they stay in both arms, and during it they leave both |
 | Applied indexes ignore the epoch | No interval is lost or doubled, by reading: both events compare the same number, and the given commands decide for a window. It can change which of two events a returned offline device counts for. |

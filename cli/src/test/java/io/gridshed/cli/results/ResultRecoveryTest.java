@@ -93,15 +93,6 @@ class ResultRecoveryTest extends OneRegionFixture {
     }
 
     @Test
-    void namesARegionAsStaleWhoseVersionDoesNotContinueTheListedOne() throws IOException {
-        publishFirstVersion();
-        north = cluster.rebuildRegion(north);
-        cluster.runEvent(List.of());
-
-        assertThat(cluster.client.requestVersion("E1").staleRegions()).containsExactly("north");
-    }
-
-    @Test
     void keepsTheDayOfALostEventOutOfLaterBaselines() throws IOException {
         ResultVersion lost = publishFirstVersion();
         north = cluster.rebuildRegion(north);

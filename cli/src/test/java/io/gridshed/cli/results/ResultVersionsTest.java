@@ -126,7 +126,8 @@ class ResultVersionsTest {
 
         for (int hour = 0; hour < 3; hour++) {
             north.addReadings(List.of(new Reading(DEVICE, hour, 1)));
-            assertThat(cluster.client.requestVersion("E1")).isEqualTo(listed);
+            assertThat(cluster.client.requestVersion("E1"))
+                    .isEqualTo(new ResultVersion(listed.event(), listed.regions(), List.of("north")));
         }
 
         assertThat(cluster.client.listRegionalVersions("E1", "north")).hasSize(3);
