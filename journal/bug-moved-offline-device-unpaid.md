@@ -17,5 +17,7 @@ region selected the device before the interval's end. The reading is forwarded w
 **Cost.** An online device without a status, if its move ends a curtailment, counts in its former region for 15 minutes more, with its rebound, as any released device does.
 Readings that 0.2.0 has stored carry no marker, so their shed stays unpaid.
 
+Seeds 1 to 3 of the random payments had 2,661 curtailed intervals, 491 of them of moved devices. None within its event was uncredited; 76 lay after the end of the event that a device still obeyed, and are not paid.
+
 **Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../docs/development.md#random-payments).
 The simulation's check that the owner has each reading now takes the owner at the marked time.
