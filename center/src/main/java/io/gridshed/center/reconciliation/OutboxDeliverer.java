@@ -116,8 +116,12 @@ final class OutboxDeliverer {
         return !inFlight.isEmpty() && inFlight.getFirst().answer().isDone();
     }
 
-    /** Sends a copy of the exemptions and revocations that the next batch does not reach. If it fails, they arrive in order. */
+    /** Sends a copy of the exemptions and revocations that the next batch does not reach, and repeats one that has failed. */
     private void sendEarlyCopy(Deque<Attempt> inFlight) {
+        if (earlyCopy.isCompletedExceptionally()) {
+            earlyCopySequence = 0;
+            earlyCopy = CompletableFuture.completedFuture(null);
+        }
         if (earlyCopy.isDone()) {
             replica.readState(state -> createEarlyCopy(state, inFlight))
                     .ifPresent(message -> earlyCopy = link.applyChange(message));

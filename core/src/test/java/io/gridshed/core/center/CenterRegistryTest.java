@@ -8,6 +8,7 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
+import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -72,6 +73,27 @@ class CenterRegistryTest {
         center.deliverAllItems();
         assertThat(center.isExempt("north", "newcomer")).isTrue();
         assertThat(center.isExempt("north", "leaver")).isFalse();
+    }
+
+    @Test
+    void revokesATokenAheadOfAnImportWithoutSkippingIt() {
+        center.deliverAllItems();
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setIssueToken(TokenRecord.newBuilder().setTokenId("token")));
+        center.importDevices("north", "", "d1");
+        center.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("token"));
+
+        center.sendChange(
+                "north",
+                center.state
+                        .getMessages()
+                        .createEarlyCopy(
+                                center.state.getOutbox().listUrgentItems("north", 0),
+                                center.state.getCells().getFence("north")));
+
+        assertThat(center.getCell("north").isTokenRevoked("token")).isTrue();
+        center.deliverAllItems();
+        assertThat(center.findOwners("d1")).containsExactly("north");
     }
 
     @Test
