@@ -16,6 +16,7 @@ import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
@@ -347,6 +348,15 @@ class ReconciliationTest {
                 services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
 
         assertThat(response.event().hardEnd()).isBefore(response.event().end());
+    }
+
+    @Test
+    void definesAProgramUnderTheNormalizedNameThatADeviceFileUses() {
+        services.programs().putProgram(createCaller("put"), "e\u0301te\u0301", new ProgramLimits(1, null, null, null));
+
+        assertThat(services.programs().listPrograms(new PageRequest(null, 10)).items())
+                .singleElement()
+                .satisfies(program -> assertThat(program.name()).isEqualTo("\u00e9t\u00e9"));
     }
 
     @Test

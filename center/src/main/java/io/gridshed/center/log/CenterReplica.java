@@ -11,6 +11,7 @@ import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.log.LargeRequestGate;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public final class CenterReplica {
     private final ReplicatedLog log;
     private final TimeSource timeSource;
     private final List<String> regions;
+    private final LargeRequestGate largeRequests = new LargeRequestGate();
     private volatile boolean isLeader;
 
     private CenterReplica(
@@ -125,7 +127,9 @@ public final class CenterReplica {
 
     /** Commits {@code content}, and returns the state machine's result. */
     public byte[] appendEntry(CenterEntry.Builder content) {
-        return Futures.awaitResult(appendEntryAsync(content)).result();
+        int requestBytes = content.getRequest().getSerializedSize();
+        return Futures.awaitResult(largeRequests.submitRequest(requestBytes, () -> appendEntryAsync(content)))
+                .result();
     }
 
     public CompletableFuture<AppliedEntry> appendEntryAsync(CenterEntry.Builder content) {

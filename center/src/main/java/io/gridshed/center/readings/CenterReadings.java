@@ -26,7 +26,6 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.time.DateTimeException;
 import java.time.ZoneId;
@@ -91,7 +90,7 @@ public final class CenterReadings {
             Map<String, Long> readingCounts;
             var body = new HashingInputStream(Hashing.sha256(), request.openBody());
             try (CsvReader reader = CsvReader.openReader(body, fileName, ReadingColumns.NAMES)) {
-                readingCounts = new ReadingFileParser(reader, options, Channels.newOutputStream(batches)).parseRows();
+                readingCounts = new ReadingFileParser(reader, options, context.openStagingStream(batches)).parseRows();
             }
             var delivery = new ReadingFileDelivery(
                     batches,

@@ -35,6 +35,7 @@ import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.server.http.Request;
+import io.gridshed.server.http.RoundBudget;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.http.SearchText;
 import io.gridshed.server.registry.RegistryReader;
@@ -114,24 +115,28 @@ public final class CenterRoutes {
                                 EventSummary.class,
                                 request -> events.listEvents(
                                         request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
-                Route.defineRoute(
-                                "GET",
-                                "/v1/events/{event_id}",
-                                Permission.READ_EVENTS,
-                                "Read an event with its live state and rounds")
-                        .addQueryParameter("after_round", "Return only the rounds with a higher number.")
-                        .addQueryParameter(
-                                "max_age_ms",
-                                "Accept regions' figures up to this age, instead of waiting for the regions.")
-                        .respondWithJson(
-                                EventStatus.class,
-                                request -> events.getEventStatus(
-                                        request.getPathParameter("event_id"),
-                                        request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
-                                                .orElse(0L)
-                                                .intValue(),
-                                        Duration.ofMillis(request.findIntegerQueryParameter("max_age_ms", 0, 60_000)
-                                                .orElse(0L)))),
+                new RoundBudget()
+                        .limitRoute(
+                                Route.defineRoute(
+                                                "GET",
+                                                "/v1/events/{event_id}",
+                                                Permission.READ_EVENTS,
+                                                "Read an event with its live state and rounds")
+                                        .addQueryParameter(
+                                                "after_round", "Return only the rounds with a higher number.")
+                                        .addQueryParameter(
+                                                "max_age_ms",
+                                                "Accept regions' figures up to this age, instead of waiting for the regions.")
+                                        .respondWithJson(
+                                                EventStatus.class,
+                                                request -> events.getEventStatus(
+                                                        request.getPathParameter("event_id"),
+                                                        request.getAfterRoundNumber(),
+                                                        Duration.ofMillis(request.findIntegerQueryParameter(
+                                                                        "max_age_ms", 0, 60_000)
+                                                                .orElse(0L)))),
+                                request -> events.estimateRoundCount(
+                                        request.getPathParameter("event_id"), request.getAfterRoundNumber())),
                 Route.defineRoute(
                                 "GET",
                                 "/v1/events/{event_id}/regions/{region}/rounds/{round}/devices",

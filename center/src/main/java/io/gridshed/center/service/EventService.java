@@ -18,10 +18,12 @@ import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.server.region.proto.RoundDevices;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
@@ -41,6 +43,7 @@ public final class EventService {
     private final RequestRunner runner;
     private final EventQuoter quoter;
     private final EventStatusCache statusCache;
+    private final long roundIntervalMillis;
 
     public EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.settings = settings;
@@ -48,6 +51,11 @@ public final class EventService {
         this.links = links;
         runner = new RequestRunner(replica);
         quoter = new EventQuoter(config, settings, replica, links);
+        roundIntervalMillis = Math.max(
+                1,
+                config.getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT)
+                        .roundInterval()
+                        .toMillis());
         statusCache = new EventStatusCache(replica.getTimeSource());
     }
 
@@ -122,6 +130,18 @@ public final class EventService {
                 .orElse(0);
         return EventViews.describeStatus(
                 event, regions, answers.unreachableRegions(), ageMillis, replica.getEpochMillis());
+    }
+
+    /** Returns about how many rounds {@link #getEventStatus} lists for all regions, without asking them. */
+    public long estimateRoundCount(String eventId, int afterRound) {
+        return replica.readState(state -> state.getEvents().findEvent(eventId))
+                .map(event -> {
+                    long beginMillis = event.getStartMillis() - event.getRampInMillis();
+                    long runMillis =
+                            Math.min(replica.getEpochMillis(), EventTable.getHardEndMillis(event)) - beginMillis;
+                    return event.getSharesCount() * (runMillis / roundIntervalMillis - afterRound);
+                })
+                .orElse(0L);
     }
 
     /** Lists the events, newest first. */

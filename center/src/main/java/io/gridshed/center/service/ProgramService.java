@@ -34,7 +34,7 @@ public final class ProgramService {
         UpdateProgram update = convertLimits(name, limits);
         // An absent limit reads as 0, which means no limit.
         Program program = Program.newBuilder()
-                .setName(name)
+                .setName(update.getName())
                 .setMaxEventsPerSeason(update.getMaxEventsPerSeason())
                 .setMaxEventDurationMillis(update.getMaxEventDurationMillis())
                 .setMinRestMillis(update.getMinRestMillis())
@@ -70,8 +70,10 @@ public final class ProgramService {
     }
 
     private static UpdateProgram convertLimits(String name, ProgramLimits limits) {
-        checkName(name);
-        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(name);
+        // A device file's program is normalized too.
+        String normalizedName = Checks.normalizeName(name);
+        checkName(normalizedName);
+        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(normalizedName);
         Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
         Optional.ofNullable(limits.maxEventDurationS())
                 .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));

@@ -31,6 +31,7 @@ import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.log.LargeRequestGate;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -55,6 +56,7 @@ public final class ControlLog implements ControlPlane {
 
     private record LocalOptOut(int deviceIndex, int keyGeneration, int counter, boolean isOptedOut) {}
 
+    private final LargeRequestGate largeRequests = new LargeRequestGate();
     private final ReplicatedLog log;
     private final RegionStateMachine state;
     private final RegionClock clock;
@@ -177,7 +179,8 @@ public final class ControlLog implements ControlPlane {
 
     /** Commits an action of the region's own API, and completes when it is in effect. */
     public CompletableFuture<ControlResult> applyLocalAction(LocalAction action) {
-        CompletableFuture<ControlResult> commit = appendEntry(entry -> entry.setLocalAction(action));
+        CompletableFuture<ControlResult> commit = largeRequests.submitRequest(
+                action.getSerializedSize(), () -> appendEntry(entry -> entry.setLocalAction(action)));
         return action.hasNarrowRestrictionId()
                 ? commit
                 : awaitEffect(commit, () -> findRestrictedDevices(action.getAddRestriction()));

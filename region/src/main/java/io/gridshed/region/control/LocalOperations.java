@@ -188,6 +188,10 @@ public final class LocalOperations {
                 index -> summarizeEvent(events.get(index)));
     }
 
+    int countRounds(String eventId) {
+        return state.findEvent(eventId).map(RegionEvent::getRoundNumber).orElse(0);
+    }
+
     EventStatus getEventStatus(String eventId, int afterRoundNumber) {
         RegionEvent event = readEvent(eventId);
         RegionEventStatus status =

@@ -10,6 +10,7 @@ import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.server.http.Request;
+import io.gridshed.server.http.RoundBudget;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.registry.RegistryRoutes;
 import java.time.ZoneId;
@@ -77,16 +78,22 @@ final class LocalRoutes {
                                 EventSummary.class,
                                 request -> operations.listEvents(
                                         request.getPageRequest(), request.getBooleanQueryParameter("unfinished_only"))),
-                Route.defineRoute(
-                                "GET",
-                                "/v1/events/{event_id}",
-                                Permission.READ_EVENTS,
-                                "Read this region's share of an event")
-                        .addQueryParameter("after_round", "Return only the rounds with a higher number.")
-                        .respondWithJson(
-                                EventStatus.class,
-                                request -> operations.getEventStatus(
-                                        request.getPathParameter("event_id"), getAfterRoundNumber(request))),
+                new RoundBudget()
+                        .limitRoute(
+                                Route.defineRoute(
+                                                "GET",
+                                                "/v1/events/{event_id}",
+                                                Permission.READ_EVENTS,
+                                                "Read this region's share of an event")
+                                        .addQueryParameter(
+                                                "after_round", "Return only the rounds with a higher number.")
+                                        .respondWithJson(
+                                                EventStatus.class,
+                                                request -> operations.getEventStatus(
+                                                        request.getPathParameter("event_id"),
+                                                        request.getAfterRoundNumber())),
+                                request -> operations.countRounds(request.getPathParameter("event_id"))
+                                        - request.getAfterRoundNumber()),
                 Route.defineRoute(
                                 "GET",
                                 "/v1/local-actions",
@@ -117,11 +124,5 @@ final class LocalRoutes {
                 .setRequestId(request.getIdempotencyKey())
                 .setPrincipal(request.getPrincipal().name())
                 .setTokenId(request.getPrincipal().tokenId());
-    }
-
-    private static int getAfterRoundNumber(Request request) {
-        return request.findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
-                .map(Long::intValue)
-                .orElse(0);
     }
 }

@@ -90,6 +90,12 @@ public final class Request {
         return new PageRequest(findQueryParameter("cursor").orElse(null), (int) limit);
     }
 
+    public int getAfterRoundNumber() {
+        return findIntegerQueryParameter("after_round", 0, Integer.MAX_VALUE)
+                .map(Long::intValue)
+                .orElse(0);
+    }
+
     /** Reads the body as JSON whatever its {@code Content-Type}, so that {@code curl -d} works. No body means {}. */
     public <T> T readJson(Class<T> type) throws IOException {
         byte[] body = openBody().readAllBytes();

@@ -15,6 +15,8 @@ import io.gridshed.server.task.TaskRunner;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,6 +97,11 @@ public record NodeContext(
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** Returns a stream to a temporary {@code file} that fails with status 429 before the disk is full. */
+    public OutputStream openStagingStream(SeekableByteChannel file) {
+        return new StagingStream(Channels.newOutputStream(file), dataDirectory.toFile()::getUsableSpace);
     }
 
     /** Returns the region of a cell node. */

@@ -1,0 +1,27 @@
+package io.gridshed.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.CountingOutputStream;
+import java.io.OutputStream;
+import org.junit.jupiter.api.Test;
+
+class StagingStreamTest {
+    @Test
+    void refusesAFileBeforeItFillsTheDisk() {
+        long fittingBytes = 100 << 20;
+        var disk = new CountingOutputStream(OutputStream.nullOutputStream());
+        var stream = new StagingStream(disk, () -> StagingStream.RESERVED_BYTES + fittingBytes - disk.getCount());
+        var batch = new byte[1 << 20];
+
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 2000; index++) {
+                        stream.write(batch);
+                    }
+                })
+                .hasMessageContaining("bytes of disk");
+
+        assertThat(disk.getCount()).isBetween(fittingBytes, fittingBytes + StagingStream.CHECK_INTERVAL_BYTES);
+    }
+}
