@@ -162,6 +162,9 @@ final class Enrollment {
             if (source.equals(destination)) {
                 // An earlier move to this region may still be undelivered, so this request queues behind it.
                 sendEnrollment(source, requestId, directory.findDevices(sourceIds));
+                if (entryVersion.getAsInt() >= 4) {
+                    redirectFromEarlierRegions(directory.findDevices(sourceIds), source, destination);
+                }
                 return;
             }
             for (int index : directory.findDevices(sourceIds)) {
@@ -233,6 +236,13 @@ final class Enrollment {
         }
         coveredByRestrictionId.forEach(coverage::retainDevices);
         recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
+        if (entryVersion.getAsInt() >= 4) {
+            recordsByDestination.forEach((destination, records) -> redirectFromEarlierRegions(
+                    directory.findDevices(Lists.transform(
+                            records, record -> record.getDevice().getDeviceId())),
+                    item.getRegion(),
+                    destination));
+        }
         if (item.getSequence() <= cells.getCell(item.getRegion()).getRebuildSequence()) {
             // The cell applied this release before it had the devices.
             sendHistories(
@@ -383,6 +393,15 @@ final class Enrollment {
             }
         });
         return regions;
+    }
+
+    /** A device returns to its bootstrap nodes in any outage, and must not depend on each region that it has passed through. */
+    private void redirectFromEarlierRegions(RoaringBitmap devices, String source, String destination) {
+        departedDevices.forEach((region, departed) -> {
+            if (!region.equals(source) && !region.equals(destination)) {
+                sendRedirects(region, "", RoaringBitmap.and(departed, devices));
+            }
+        });
     }
 
     /** A region that has yet to confirm a device's release gets the item too, since it applies the release first. */

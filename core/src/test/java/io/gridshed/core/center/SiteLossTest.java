@@ -384,6 +384,17 @@ class SiteLossTest {
         assertThat(getShadowEpoch("north")).isStrictlyBetween(0L, getShadowEpoch("south"));
     }
 
+    @Test
+    void redirectsADeviceThatMovedTwiceWithoutTheRegionInBetween() {
+        center.importDevices("north", "", "d1");
+        moveDevice("d1", "south");
+
+        moveDevice("d1", "west");
+
+        assertThat(center.getCell("north").getRegistry().getDestinationRegion(center.getCellIndex("north", "d1")))
+                .isEqualTo("west");
+    }
+
     private long getShadowEpoch(String region) {
         return center.getCell(region).getShadows().getEpoch(center.getCellIndex(region, "d1"));
     }
