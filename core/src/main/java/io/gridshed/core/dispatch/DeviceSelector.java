@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -206,10 +207,14 @@ final class DeviceSelector {
         Holdout holdout = ownHoldout.combineWith(overlap.holdout());
         RoaringBitmap heldOut = holdout.minimumDevices().clone();
         for (int i = 0; i < strata.getStratumCount(); i++) {
-            // The shed of a stratum without controls cannot be measured, so only an emergency draws on it.
+            // The shed of a stratum without controls cannot be measured, so an ordinary event takes only what it
+            // displaces.
             if (RoaringBitmap.intersects(strata.getMembers(i), overlap.usedByOthers())
                     && !RoaringBitmap.intersects(strata.getMembers(i), holdout.minimumDevices())) {
-                heldOut.or(strata.getMembers(i));
+                heldOut.or(Bitmaps.filterBitmap(
+                        strata.getMembers(i),
+                        deviceIndex -> !eligible.contains(deviceIndex)
+                                || !state.getShadows().isCurtailment(deviceIndex)));
             }
         }
         RoaringBitmap reserve = EventPriorities.isEmergency(spec)

@@ -60,12 +60,12 @@ final class DurationLimits {
     /**
      * Returns how long before its limit a device is replaced.
      *
-     * @param limitMillis that of the device's program, or 0 if it has been removed since
+     * @param limitMillis that of the device's program now, which may have changed since the device was selected
      * @param remainingMillis from the device's begin in this event to its limit; less than {@code limitMillis} if inherited
      * @param uniform the device's random value in [0, 1)
      */
     static long computeRotationLeadMillis(long limitMillis, long remainingMillis, long roundMillis, double uniform) {
-        double windowMillis = ROTATION_WINDOW_FRACTION * (limitMillis == 0 ? remainingMillis : limitMillis);
+        double windowMillis = ROTATION_WINDOW_FRACTION * remainingMillis;
         if (remainingMillis + roundMillis < limitMillis) {
             windowMillis = Math.min(
                     (double) remainingMillis,

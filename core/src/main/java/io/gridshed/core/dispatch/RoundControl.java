@@ -141,7 +141,9 @@ final class RoundControl {
         if (correctionWatts < 0) {
             decision.releaseWatts(-correctionWatts);
         }
-        return correctionWatts > 0 && decision.addWatts(correctionWatts, load, headroomWatts);
+        return correctionWatts > 0
+                && !RoundSchedule.isHandingOver(event)
+                && decision.addWatts(correctionWatts, load, headroomWatts);
     }
 
     /**

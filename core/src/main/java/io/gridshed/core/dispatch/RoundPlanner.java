@@ -171,7 +171,10 @@ public final class RoundPlanner {
                 SettlingModel.Forecast.SETTLED,
                 0,
                 ControllerState.newBuilder()
-                        .setLeadMillis(RoundSchedule.computeLeadMillis(index, curves, settings))
+                        .setLeadMillis(Math.max(
+                                RoundSchedule.computeLeadMillis(index, curves, settings),
+                                RoundSchedule.computeHandoverLeadMillis(
+                                        state, spec, selection.availability(), nowMillis)))
                         .build(),
                 new RoaringBitmap(),
                 /* hasDeadMeters= */ false);

@@ -1,9 +1,13 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
+import org.roaringbitmap.RoaringBitmap;
 
 /** When an event's rounds run, and which target each aims at. */
 public final class RoundSchedule {
@@ -33,6 +37,14 @@ public final class RoundSchedule {
                 && nowMillis >= getNextRoundMillis(event, settings)
                 && (nowMillis < event.getSpec().getEndMillis() - FINAL_ROUND_MARGIN_MILLIS
                         || RoundQueue.isChanged(event));
+    }
+
+    /** Returns whether another event has taken devices just before the end. Their replacements would be charged for seconds. */
+    static boolean isHandingOver(RegionEvent event) {
+        long endMillis = event.getSpec().getEndMillis();
+        return event.changes().reversed().stream()
+                .takeWhile(change -> change.timeMillis() >= endMillis - 2 * ControlTiming.HANDOVER_LEAD.toMillis())
+                .anyMatch(change -> change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT);
     }
 
     /** Returns when the rounds of {@code spec} begin to select devices, apart from the lead of slow appliances. */
@@ -66,6 +78,25 @@ public final class RoundSchedule {
             leadMillis += SettlingCurve.STEP_MILLIS;
         }
         return leadMillis;
+    }
+
+    /** Returns the lead with which an event takes, without a break, the devices that would begin a rest at its start; else 0. */
+    static long computeHandoverLeadMillis(
+            RegionState state, EventSpec spec, Availability availability, long nowMillis) {
+        long leadMillis = ControlTiming.HANDOVER_LEAD.toMillis();
+        long startMillis = spec.getStartMillis();
+        boolean isNeeded = startMillis > nowMillis
+                && RoaringBitmap.and(availability.eligible(), availability.usedByOthers()).stream()
+                        .filter(state.getShadows()::isCurtailment)
+                        .anyMatch(deviceIndex -> {
+                            long endMillis = state.getShadows().getCurtailmentEndMillis(deviceIndex);
+                            return endMillis > nowMillis
+                                    && endMillis < startMillis + leadMillis
+                                    && state.getProgram(state.getRegistry().getProgram(deviceIndex))
+                                                    .getMinRestMillis()
+                                            > 0;
+                        });
+        return isNeeded ? leadMillis : 0;
     }
 
     private static boolean isSettled(

@@ -20,5 +20,11 @@ public final class ControlTiming {
 
     public static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(3);
 
+    /**
+     * An event begins this early if it takes devices whose curtailment ends at its start, and would be followed by a rest.
+     * It covers the round and {@link #DELIVERY_TIMEOUT}.
+     */
+    public static final Duration HANDOVER_LEAD = DELIVERY_TIMEOUT.multipliedBy(2);
+
     private ControlTiming() {}
 }

@@ -142,9 +142,9 @@ final class Eligibility {
                     // The holder will have finished, and the rest counts from then.
                     || holder.getHardEndMillis() + restMillis < timeMillis;
         }
-        long beginMillis = Math.max(
-                CommandTimes.getPlannedBeginMillis(spec, 0), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
-        return hasHigherPriority && beginMillis < endMillis;
+        long sendMillis =
+                Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);
+        return hasHigherPriority && sendMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis() < endMillis;
     }
 
     /**

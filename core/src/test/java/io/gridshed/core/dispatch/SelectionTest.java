@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -68,9 +67,6 @@ class SelectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only an emergency takes devices from a feeder that a lower priority has fully used",
-            withExceptions = AssertionError.class)
     void takesDevicesFromAFeederThatALowerPriorityHasFullyUsed() {
         int feederCount = 490;
         connectDevices(20 * feederCount, feederCount);
@@ -81,8 +77,14 @@ class SelectionTest {
                 .findFirst()
                 .orElseThrow();
 
+        assertThat(region.dispatchEvent(createFeederSpec("equal", feeder, 5, ROUTINE)))
+                .isZero();
         assertThat(region.dispatchEvent(createFeederSpec("higher", feeder, 5, ROUTINE + 1)))
-                .isPositive();
+                .isEqualTo(5);
+        for (int round = 0; round < 6; round++) {
+            region.advanceRound(20 * feederCount);
+            assertThat(region.runRound("higher")).isEqualTo(5);
+        }
     }
 
     @Test

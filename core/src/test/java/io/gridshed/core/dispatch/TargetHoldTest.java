@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,55 @@ class TargetHoldTest {
         runDueRounds();
         assertThat(region.getEvent("emergency").assignedDevices().getCardinality())
                 .isEqualTo(90);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {97, 50})
+    void handsOverWithoutABreakToAnEmergencyThatStartsAtTheEndUnderAProgramWithARest(int runningCount) {
+        enrollDevices(200);
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        long startMillis = region.nowMillis + 400_000;
+        region.dispatchEvent(region.createSpec("running", runningCount, 50).setEndMillis(startMillis));
+        RoaringBitmap first = region.getEvent("running").assignedDevices();
+        region.dispatchEvent(region.createSpec("emergency", 170, 95).setStartMillis(startMillis));
+
+        for (int round = 0; round < 39; round++) {
+            runRounds(1, 200);
+            assertThat(first.stream()).allMatch(region::isCurtailed);
+        }
+
+        assertThat(runRounds(3, 200)).containsOnly(170);
+        assertThat(region.getEvent("running").selectedDevices()).isEqualTo(first);
+    }
+
+    @Test
+    void rotatesNoDeviceEarlyAfterARaisedDurationLimitAndAChangeOfLeader() {
+        enrollDevices(1000);
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(1_200_000));
+        region.dispatchEvent(region.createSpec("E1", 200, 50));
+        runRounds(60, 1000);
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(DAY_MILLIS));
+        region.planner = new RoundPlanner(region.readObservations(), DispatchSettings.DEFAULT);
+
+        runRounds(3, 1000);
+
+        assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(200);
+    }
+
+    @Test
+    void returnsShareToARegionWhoseFirstRoundPrecededItsReportsOnceAnotherRegionIsShort() {
+        region.enrollDevices(200, 1);
+        EventSpec.Builder spec = region.createSpec("E1", 50, 50);
+        region.dispatchEvent(spec);
+        assertThat(rebalanceShare(50, 50, 200)).isZero();
+        region.dispatchEvent(spec.setRevision(2).setTargetWatts(0));
+        runRounds(2, 200);
+
+        long shareWatts = rebalanceShare(0, 100, 60);
+
+        assertThat(shareWatts).isGreaterThanOrEqualTo(40L * RATED_WATTS);
+        region.dispatchEvent(spec.setRevision(3).setTargetWatts(shareWatts));
+        assertThat(countCurtailedDevices()).isGreaterThanOrEqualTo(40);
     }
 
     @Test
@@ -229,6 +279,17 @@ class TargetHoldTest {
         runRounds(1, 200);
 
         assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(50);
+    }
+
+    /** Returns this region's new share of E1 beside one other region. The arguments are device counts. */
+    private long rebalanceShare(long shareCount, long otherShareCount, double otherCapacityCount) {
+        var load = new RegionShares.RegionLoad(
+                shareCount * RATED_WATTS, getLastMeasurement("E1").getCapacityWatts(), 0, true);
+        var other =
+                new RegionShares.RegionLoad(otherShareCount * RATED_WATTS, otherCapacityCount * RATED_WATTS, 0, true);
+        return RegionShares.rebalanceShares(Map.of("north", load, "south", other))
+                .orElseThrow()
+                .get("north");
     }
 
     private void putProgram(Program.Builder program) {
