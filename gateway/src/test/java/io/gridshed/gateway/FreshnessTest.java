@@ -10,7 +10,6 @@ import io.gridshed.protocol.session.FromNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The read barrier, the send window and opt-outs. All durations are simulated time. */
 class FreshnessTest {
@@ -93,10 +92,8 @@ class FreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The send window is a fixed 200 ms, so slower read barriers stop all curtailments",
-            withExceptions = AssertionError.class)
     void curtailsDevicesWithinAMinuteWhileBarriersTake250Millis() {
+        cell.log.appendEntry(entry -> entry.setIsSendWindowLong(true));
         cell.barrierLatencyMillis = 250;
         cell.runFor(500);
 

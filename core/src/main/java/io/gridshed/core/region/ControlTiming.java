@@ -7,6 +7,9 @@ public final class ControlTiming {
     /** A curtailment may be written to a socket only this long after the start of a completed read barrier. */
     public static final Duration SEND_WINDOW = Duration.ofMillis(200);
 
+    /** Replaces {@link #SEND_WINDOW} while the control log says so. No read barrier takes longer. */
+    public static final Duration LONG_SEND_WINDOW = Duration.ofSeconds(2);
+
     /** A message's {@code deliver_by} is its send time plus this. */
     public static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
 

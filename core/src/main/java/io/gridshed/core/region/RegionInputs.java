@@ -123,7 +123,7 @@ public final class RegionInputs {
                 checkTime("observed_millis", entry.getUsageWaiver().getObservedMillis());
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getDevices());
             }
-            case ADVANCE_TIME, RESET_TIME, FRAGMENT -> {}
+            case ADVANCE_TIME, RESET_TIME, FRAGMENT, IS_SEND_WINDOW_LONG -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
         }
     }

@@ -8,6 +8,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.selection.CandidateTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -35,6 +36,9 @@ public interface RegionState {
 
     /** Returns whether rounds are accepted: the region has an epoch and is not being rebuilt. */
     boolean isDispatchEnabled();
+
+    /** Returns the send window of a read barrier that has just completed. */
+    Duration getSendWindow();
 
     /** Returns all events, finished ones and tombstones included, oldest first. */
     ImmutableList<RegionEvent> getEvents();

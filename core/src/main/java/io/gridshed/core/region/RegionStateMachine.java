@@ -33,6 +33,7 @@ import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
 import io.gridshed.core.selection.RoundMismatchException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -225,6 +226,11 @@ public final class RegionStateMachine implements RegionState {
     public boolean isDispatchEnabled() {
         RegionHeader header = data.header;
         return header.getEpoch() > 0 && !header.getIsRebuilding();
+    }
+
+    @Override
+    public Duration getSendWindow() {
+        return data.header.getIsSendWindowLong() ? ControlTiming.LONG_SEND_WINDOW : ControlTiming.SEND_WINDOW;
     }
 
     @Override
@@ -438,10 +444,22 @@ public final class RegionStateMachine implements RegionState {
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION ->
                 new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
+            case IS_SEND_WINDOW_LONG -> {
+                setSendWindow(entry.getIsSendWindowLong(), logIndex);
+                yield success;
+            }
             case RESET_TIME -> resetTime(context, entry);
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };
+    }
+
+    private void setSendWindow(boolean isLong, long logIndex) {
+        RegionHeader.Builder header = data.header.toBuilder();
+        if (header.getIsSendWindowLong() && !isLong) {
+            header.setShortSendWindowLogIndex(logIndex);
+        }
+        data.header = header.setIsSendWindowLong(isLong).build();
     }
 
     private ControlResult applyRound(EntryContext context, RoundEntry round) {

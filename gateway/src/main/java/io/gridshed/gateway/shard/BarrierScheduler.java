@@ -1,6 +1,5 @@
 package io.gridshed.gateway.shard;
 
-import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.time.TimeSource;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -12,8 +11,6 @@ import java.util.concurrent.atomic.AtomicReference;
  * a shard that still needs one asks again.
  */
 public final class BarrierScheduler {
-    private static final long SEND_WINDOW_NANOS = ControlTiming.SEND_WINDOW.toNanos();
-
     /** Syncs arrive all the time and are not urgent, and their barriers are most of an idle node's messages. */
     private static final int SYNC_INTERVAL_FACTOR = 3;
 
@@ -102,11 +99,12 @@ public final class BarrierScheduler {
             return;
         }
         counters.incrementCount(GatewayCounter.BARRIERS_COMPLETED);
-        if (timeSource.getMonotonicNanos() - start.timeNanos() >= SEND_WINDOW_NANOS) {
+        long windowNanos = control.getState().getSendWindow().toNanos();
+        if (timeSource.getMonotonicNanos() - start.timeNanos() >= windowNanos) {
             counters.incrementCount(GatewayCounter.BARRIERS_LATE);
         }
         newestCompleted.accumulateAndGet(
-                new Barrier(start.number(), start.timeNanos() + SEND_WINDOW_NANOS),
+                new Barrier(start.number(), start.timeNanos() + windowNanos),
                 (current, completed) -> completed.number() > current.number() ? completed : current);
         completionListener.run();
     }

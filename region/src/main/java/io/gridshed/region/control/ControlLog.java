@@ -61,10 +61,13 @@ public final class ControlLog implements ControlPlane {
     private final RegionStateMachine state;
     private final RegionClock clock;
     private final RegionObservations observations;
+    private final TimeSource timeSource;
     private final EffectTracker effects;
+    private final SendWindowAdjuster sendWindow;
     private final SequenceGate sequenceGate;
     private final MpscArrayQueue<LocalOptOut> optOuts = new MpscArrayQueue<>(MAX_QUEUED_OPT_OUT_COUNT);
     private CompletableFuture<?> optOutAppend = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> sendWindowAppend = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> timeAppend = CompletableFuture.completedFuture(null);
 
     /** @param log drives {@code state} through a {@link ControlStateMachine} */
@@ -78,6 +81,8 @@ public final class ControlLog implements ControlPlane {
         this.state = state;
         this.clock = clock;
         this.observations = observations;
+        this.timeSource = timeSource;
+        sendWindow = new SendWindowAdjuster(timeSource);
         effects = new EffectTracker(state, observations, timeSource);
         sequenceGate = new SequenceGate(
                 change -> appendEntry(entry -> entry.setRegistryChange(change)),
@@ -112,7 +117,8 @@ public final class ControlLog implements ControlPlane {
 
     @Override
     public CompletableFuture<Void> startReadBarrier() {
-        return log.readBarrier().thenAccept(_ -> {});
+        long startNanos = timeSource.getMonotonicNanos();
+        return log.readBarrier().thenAccept(_ -> sendWindow.recordBarrier(startNanos));
     }
 
     @Override
@@ -206,6 +212,7 @@ public final class ControlLog implements ControlPlane {
         if (optOutAppend.isDone() && !optOuts.isEmpty()) {
             optOutAppend = logFailure("opt-outs", appendQueuedOptOuts());
         }
+        adjustSendWindow();
         boolean isInDoubt = clock.isElapsedTimeInDoubt();
         boolean isUnconfirmed = !clock.isConfirmed();
         if (timeAppend.isDone()
@@ -216,6 +223,15 @@ public final class ControlLog implements ControlPlane {
             timeAppend = logFailure(
                     "a time advance",
                     appendEntry(entry -> entry.setAdvanceTime(advance)).thenRun(clock::clearDoubt));
+        }
+    }
+
+    /** Any node may lengthen the window. Only the leader shortens it, since most nodes may have prompt barriers. */
+    private void adjustSendWindow() {
+        boolean isLong = state.getHeader().getIsSendWindowLong();
+        if (sendWindow.selectLongWindow(isLong) != isLong && sendWindowAppend.isDone() && (!isLong || isLeader())) {
+            LOG.info("Changing the send window after the durations of read barriers: is_long={}", !isLong);
+            sendWindowAppend = logFailure("a send window", appendEntry(entry -> entry.setIsSendWindowLong(!isLong)));
         }
     }
 

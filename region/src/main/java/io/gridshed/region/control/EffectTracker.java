@@ -4,6 +4,7 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.OutcomeUnknownException;
 import java.time.Duration;
@@ -36,6 +37,9 @@ final class EffectTracker {
     /** After this, devices discard such a curtailment. Its sender and their time source may be skewed oppositely. */
     static final Duration TRANSIT_TIMEOUT =
             SEND_TIMEOUT.plus(ControlTiming.DELIVERY_TIMEOUT).plus(ControlTiming.MAX_SERVER_SKEW.multipliedBy(2));
+
+    private static final Duration LONG_WINDOW_EXTENSION =
+            ControlTiming.LONG_SEND_WINDOW.minus(ControlTiming.SEND_WINDOW);
 
     private static final int MAX_WAIT_COUNT = 4096;
 
@@ -82,7 +86,7 @@ final class EffectTracker {
             recentIndexes.addLast(new AppliedIndex(appliedIndex, nowNanos));
         }
         while (!recentIndexes.isEmpty()
-                && nowNanos - recentIndexes.getFirst().observedNanos() >= TRANSIT_TIMEOUT.toNanos()) {
+                && nowNanos - recentIndexes.getFirst().observedNanos() >= getTimeoutNanos(TRANSIT_TIMEOUT)) {
             settledIndex = recentIndexes.removeFirst().index();
         }
         List<Wait> addedWaits = new ArrayList<>();
@@ -108,16 +112,23 @@ final class EffectTracker {
 
     private boolean completeIfDue(Wait wait, long nowNanos) {
         long elapsedNanos = nowNanos - wait.startNanos();
-        if (elapsedNanos < SEND_TIMEOUT.toNanos()) {
+        if (elapsedNanos < getTimeoutNanos(SEND_TIMEOUT)) {
             return false;
         }
         RoaringBitmap awaited =
                 wait.devices().updateAndGet(devices -> Bitmaps.filterBitmap(devices, this::hasRecentCommand));
-        if (!awaited.isEmpty() && elapsedNanos < TRANSIT_TIMEOUT.toNanos()) {
+        if (!awaited.isEmpty() && elapsedNanos < getTimeoutNanos(TRANSIT_TIMEOUT)) {
             return false;
         }
         wait.future().complete(null);
         return true;
+    }
+
+    /** A barrier that missed the end of the long window began before that entry's commit, and keeps its window. */
+    private long getTimeoutNanos(Duration regularTimeout) {
+        RegionHeader header = state.getHeader();
+        boolean mayBeLong = header.getIsSendWindowLong() || header.getShortSendWindowLogIndex() > settledIndex;
+        return regularTimeout.toNanos() + (mayBeLong ? LONG_WINDOW_EXTENSION.toNanos() : 0);
     }
 
     private boolean hasRecentCommand(int deviceIndex) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
@@ -44,7 +45,12 @@ class ControlLogTest {
     private final RegionClock clock = time.createConfirmedClock(1);
     private final RegionObservations observations =
             PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
-    private final ControlLog control = new ControlLog(log, state, clock, observations, time);
+    private Duration barrierLatency = Duration.ZERO;
+    private final ReplicatedLog delayingLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+        time.advanceTime(method.getName().equals("readBarrier") ? barrierLatency : Duration.ZERO);
+        return method.invoke(log, arguments);
+    });
+    private final ControlLog control = new ControlLog(delayingLog, state, clock, observations, time);
 
     @BeforeEach
     void curtailFirstTwoDevices() {
@@ -88,6 +94,40 @@ class ControlLogTest {
 
         assertThat(state.getShadows().isCurtailment(0)).isFalse();
         advanceTime(ControlTiming.SEND_WINDOW);
+        assertThat(acknowledgement).isNotDone();
+        advanceTime(ControlTiming.SEND_WINDOW);
+        assertThat(acknowledgement).isCompleted();
+    }
+
+    @Test
+    void lengthensTheSendWindowWhileBarriersAreLateAndAcknowledgesOnlyAfterIt() {
+        Duration latency = Duration.ofMillis(250);
+        runBarriers(latency, SendWindowAdjuster.EXTENSION_DELAY.minus(latency));
+        runBarriers(Duration.ofMillis(10), latency);
+        assertThat(state.getSendWindow()).isEqualTo(ControlTiming.SEND_WINDOW);
+
+        runBarriers(latency, SendWindowAdjuster.RECOVERY_DELAY.multipliedBy(2));
+        assertThat(state.getSendWindow()).isEqualTo(ControlTiming.LONG_SEND_WINDOW);
+        assertAcknowledgedOnlyAfterLongWindow(SPEC.toBuilder().setRevision(2).setEndMillis(SPEC.getEndMillis() - 1));
+
+        advanceTime(SendWindowAdjuster.RECOVERY_DELAY);
+        assertThat(state.getSendWindow()).isEqualTo(ControlTiming.SEND_WINDOW);
+        // Another node's last long window is still open.
+        assertAcknowledgedOnlyAfterLongWindow(SPEC.toBuilder().setRevision(3).setIsCancelled(true));
+    }
+
+    private void runBarriers(Duration latency, Duration totalDuration) {
+        barrierLatency = latency;
+        for (long count = totalDuration.dividedBy(latency); count > 0; count--) {
+            control.startReadBarrier().join();
+            advanceTime(Duration.ZERO);
+        }
+        barrierLatency = Duration.ZERO;
+    }
+
+    private void assertAcknowledgedOnlyAfterLongWindow(EventSpec.Builder spec) {
+        var acknowledgement = control.deliverEvent(spec.build());
+        advanceTime(ControlTiming.LONG_SEND_WINDOW);
         assertThat(acknowledgement).isNotDone();
         advanceTime(ControlTiming.SEND_WINDOW);
         assertThat(acknowledgement).isCompleted();
