@@ -34,4 +34,7 @@ A compact round waits for one round trip and a follower's expansion, and followe
 ## Tests
 
 `DivergedReplicaTest` has three replicas on real RPC, and `RoundSchedulerTest.proposesTheCompactFormOnlyIfItIsConfirmed` the scheduler's part.
-They replace an expected failure in `CompactRoundTest`, which asked one state machine to pass such a round alone.
+On real processes (one run), the upgrade from 0.1.0 to 0.2.0 stopped two voters. After the upgrade to this release they fetched the round, and the cancel was acknowledged and reached
+all devices. At the next event the wrong node stopped alone, and the other two curtailed.
+
+The tests replace an expected failure in `CompactRoundTest`, which asked one state machine to pass such a round alone.

@@ -1,6 +1,7 @@
 package io.gridshed.region;
 
 import com.google.common.io.Closer;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
@@ -74,6 +75,12 @@ public final class RegionNode {
                     resultStore,
                     adapters.openReadingsStorage(context, control.getLog()));
             closer.register(readings::close);
+            // Only this log's leader computes the results that the center requests.
+            readings.getLog()
+                    .addLeaderDuty(
+                            "center",
+                            () -> context.config().getVoters(ClusterConfig.CENTER).stream()
+                                    .anyMatch(voter -> context.channels().isConnected(voter.id())));
             RegionResults results =
                     RegionResults.startResults(context, control, readings.getSource(), readings.getLog(), resultStore);
             closer.register(results::close);

@@ -7,12 +7,10 @@ import com.google.common.reflect.Reflection;
 import io.gridshed.center.CenterNode;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.region.RegionNode;
-import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.rpc.NodeChannels;
 import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.CallOptions;
@@ -31,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,11 +38,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LeaderHandoverTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    private final Map<String, ReplicatedLog> logsByNodeId = new ConcurrentHashMap<>();
+    /** Stands for a service. Its loss impairs the leader of the readings log. */
+    private static final String CENTER_CONNECTION = "CenterConnection";
+
+    private final Map<String, ToDoubleFunction<String>> logGaugesByNodeId = new ConcurrentHashMap<>();
     private volatile Predicate<String> isImpaired = _ -> true;
 
     @ParameterizedTest(name = "{0} without {1}")
-    @CsvSource({"center, RegionControlService", "north, RegionClockService", "north, DigestService"})
+    @CsvSource({
+        "center, RegionControlService",
+        "north, RegionClockService",
+        "north, DigestService",
+        "north, " + CENTER_CONNECTION
+    })
     void leaderHandsOverWhenOnlyItsCallsFail(String site, String serviceName, @TempDir Path path) throws IOException {
         boolean isCenter = site.equals("center");
         var directory = ClusterDirectory.locateCluster(path);
@@ -58,8 +65,8 @@ class LeaderHandoverTest {
                         node.site().equals("center") ? CenterNode.startNode(started) : RegionNode.startNode(started));
             }
             await().atMost(TIMEOUT)
-                    .until(() -> logsByNodeId.values().stream()
-                            .allMatch(log -> log.getStatus().isReady()));
+                    .until(() -> logGaugesByNodeId.values().stream()
+                            .allMatch(gauges -> gauges.applyAsDouble("gridshed.log.ready") == 1));
             String leaderId = await().atMost(TIMEOUT)
                     .until(this::findLeader, Optional::isPresent)
                     .orElseThrow();
@@ -72,8 +79,8 @@ class LeaderHandoverTest {
     }
 
     private Optional<String> findLeader() {
-        return logsByNodeId.keySet().stream()
-                .filter(nodeId -> logsByNodeId.get(nodeId).getStatus().isLeader())
+        return logGaugesByNodeId.keySet().stream()
+                .filter(nodeId -> logGaugesByNodeId.get(nodeId).applyAsDouble("gridshed.log.leader") == 1)
                 .findFirst();
     }
 
@@ -94,22 +101,33 @@ class LeaderHandoverTest {
                         options);
             }
         };
-        NodeRuntime runtime = Reflection.newProxy(NodeRuntime.class, (_, method, arguments) -> {
-            Object result = method.invoke(context.runtime(), arguments);
-            if (result instanceof ReplicatedLog log && arguments[1] != LogKind.READINGS) {
-                logsByNodeId.put(nodeId, log);
-            }
-            return result;
-        });
+        LogKind kind = serviceName.equals(CENTER_CONNECTION)
+                ? LogKind.READINGS
+                : context.node().isCenter() ? LogKind.CENTER : LogKind.CONTROL;
+        logGaugesByNodeId.put(
+                nodeId,
+                name -> context.metrics()
+                        .get(name)
+                        .tag("log", kind.getLogName())
+                        .gauge()
+                        .value());
+        NodeChannels intercepted = interceptChannels(NodeChannels.class, context.channels(), interceptor);
+        NodeChannels channels = Reflection.newProxy(
+                NodeChannels.class,
+                (_, method, arguments) -> method.getName().equals("isConnected")
+                                && serviceName.equals(CENTER_CONNECTION)
+                                && isImpaired.test(nodeId)
+                        ? Boolean.FALSE
+                        : method.invoke(intercepted, arguments));
         return new NodeContext(
                 context.config(),
                 context.node(),
                 context.secrets(),
                 context.dataDirectory(),
                 context.timeSource(),
-                interceptChannels(NodeChannels.class, context.channels(), interceptor),
+                channels,
                 context.metrics(),
-                runtime);
+                context.runtime());
     }
 
     /** Attaches {@code interceptor} to each channel that {@code target} returns, or passes to a request. */

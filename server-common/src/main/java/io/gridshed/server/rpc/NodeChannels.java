@@ -14,6 +14,11 @@ public interface NodeChannels extends AutoCloseable {
     /** Returns the client that calls whichever voter of {@code site} answers, and starts connecting to them all. */
     SiteCaller getSiteClient(String site);
 
+    /** Returns false if the connection to a node is known to be down. It starts connecting, and does not block. */
+    default boolean isConnected(String nodeId) {
+        return true;
+    }
+
     @Override
     void close();
 }

@@ -52,7 +52,7 @@ public final class RpcChannels implements NodeChannels {
     }
 
     @Override
-    public Channel getChannel(String nodeId) {
+    public ManagedChannel getChannel(String nodeId) {
         return channels.computeIfAbsent(nodeId, id -> openChannel(config.getNode(id)));
     }
 
@@ -68,8 +68,13 @@ public final class RpcChannels implements NodeChannels {
                 name -> new SiteClient(
                         name,
                         config.getVoters(name).stream()
-                                .map(node -> getChannel(node.id()))
+                                .<Channel>map(node -> getChannel(node.id()))
                                 .toList()));
+    }
+
+    @Override
+    public boolean isConnected(String nodeId) {
+        return getChannel(nodeId).getState(/* requestConnection= */ true) == ConnectivityState.READY;
     }
 
     @Override
