@@ -14,7 +14,7 @@ of that queue and drops the rest, and a curtailed device asks again every 5 s. I
 | 300,000 | 29 s | 21,257 of about 75,000 were not released after 94 s | 17,201 violations of P4 |
 
 The second run was saturated long before the restart: the first dispatch had a p95 of 44 s, the simulator lagged by 15 s at its p99, and the nodes answered under a tenth of the datagrams.
-It does not tell the servers from the simulator. It does show that no release outruns such a shortage of processors.
+It does not tell the servers from the simulator. It does show that releases have no time bound on saturated processors.
 
 **Not tried.** Giving priority to the requests of devices whose newest command is a release. After a restart a node knows no confirmation, so that is every device that was ever curtailed,
 and the effect could not be measured on these cores.

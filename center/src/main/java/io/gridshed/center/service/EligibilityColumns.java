@@ -32,10 +32,16 @@ final class EligibilityColumns {
     private static final Pattern PROTECTIVE_VALUE = Pattern.compile(
             FLAG_NAME.pattern()
                     + "|^(y|t|true|x|lse|essential)$|^yes|cpap|bipap|respirat|nebuli|concentrator|pump|monitor|wheelchair|hospital");
+
+    /** Values that mark a protection under any name, such as that of a rate plan or customer class. */
+    private static final Pattern PROTECTIVE_MARK = Pattern.compile(
+            "(?is)medical(.?(baseline|exempt|need|priority).*)?|life.?(support|sustain).*|critical.?care|.*do.not.curtail.*");
+
     private static final CharMatcher NON_ALPHANUMERIC =
             CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
     private static final Pattern UNSET_FLAG = Pattern.compile("(?i)|n|no|none|n/a|f|false|0|-");
-    private static final Pattern STATUS_NAME = Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible");
+    private static final Pattern STATUS_NAME =
+            Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible|^participation$|^opt(ed)?in$");
     private static final Pattern INACTIVE_STATUS = Pattern.compile(
             "(?i)n|no|false|0|closed|disabled|removed"
                     + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out|moved?.?out|vacant|deceased).*");
@@ -45,12 +51,14 @@ final class EligibilityColumns {
     private final List<Column> codes;
     private final List<Column> groups;
     private final List<Column> statuses;
+    private final List<Column> ignoredColumns;
 
     /** Call it after every stored column has been requested from {@code reader}. */
     EligibilityColumns(CsvReader reader) {
         flags = reader.findIgnoredColumns(FLAG_NAME.asPredicate());
         ambiguousFlags = reader.findIgnoredColumns(AMBIGUOUS_NAME.asPredicate());
         codes = reader.findIgnoredColumns(name -> name.matches("(is|has)?lse"));
+        ignoredColumns = reader.findIgnoredColumns(_ -> true);
         groups = reader.findIgnoredColumns(name -> name.contains("priorityloadgroup"));
         statuses = reader.findIgnoredColumns(
                 STATUS_NAME.asPredicate().and(FLAG_NAME.asPredicate().negate()));
@@ -79,6 +87,11 @@ final class EligibilityColumns {
                 throw createFlagError(group);
             }
         }
+        for (Column column : ignoredColumns) {
+            if (PROTECTIVE_MARK.matcher(column.getRawText()).matches()) {
+                throw createFlagError(column);
+            }
+        }
         for (Column status : statuses) {
             if (INACTIVE_STATUS.matcher(status.getOptionalText()).matches()) {
                 throw status.createError("would be dropped, and the device could be curtailed; remove the row, and use"
@@ -94,7 +107,8 @@ final class EligibilityColumns {
     }
 
     private static InvalidInputException createFlagError(Column flag) {
-        return flag.createError("would be dropped, and the device could be curtailed; load such homes with"
-                + " 'exemption import' first, and then remove the column. If it marks no protection, rename it");
+        return flag.createError(
+                "would be dropped, and the device could be curtailed; load such homes with"
+                        + " 'exemption import' first, and then remove the column. If it marks no protection, rename or remove it");
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.cli.operator.ChangeCommand;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.ExemptionImportReport;
@@ -87,9 +88,9 @@ public final class DeviceCommand {
     static final class Exempt extends RestrictionCommand {
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            Optional<Path> medicalList =
-                    hasOnlyFile() && isCenterSite() ? selection.findMedicalList() : Optional.empty();
-            if (medicalList.isEmpty()) {
+            Optional<Path> medicalList = hasOnlyFile() ? selection.findMedicalList() : Optional.empty();
+            // A region has no import, and --url may name one.
+            if (medicalList.isEmpty() || !client.getNode().site().equals(ClusterConfig.CENTER)) {
                 return super.runCommand(client);
             }
             ExemptionImportReport report = ExemptionImportCommand.sendFile(

@@ -60,10 +60,6 @@ public final class ConnectionOptions {
                 OperatorClient.DEFAULT_RETRY_TIMEOUT);
     }
 
-    boolean isCenterSite() {
-        return site.equals(ClusterConfig.CENTER);
-    }
-
     private List<URI> getNodes(ClusterDirectory directory) {
         if (urls != null) {
             Checks.checkInput(

@@ -71,11 +71,6 @@ public abstract class OperatorCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns false if {@code --site} names a region. */
-    protected final boolean isCenterSite() {
-        return connection.isCenterSite();
-    }
-
     protected final LocalTimes getTimes() {
         return requireNonNull(times);
     }
