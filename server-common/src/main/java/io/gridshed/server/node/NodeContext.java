@@ -101,7 +101,9 @@ public record NodeContext(
 
     /** Returns a stream to a temporary {@code file} that fails with status 429 before the disk is full. */
     public OutputStream openStagingStream(SeekableByteChannel file) {
-        return new StagingStream(Channels.newOutputStream(file), dataDirectory.toFile()::getUsableSpace);
+        // The simulation's file system has no toFile, and its small files never reach a check.
+        return new StagingStream(
+                Channels.newOutputStream(file), () -> dataDirectory.toFile().getUsableSpace());
     }
 
     /** Returns the region of a cell node. */
