@@ -31,6 +31,7 @@ import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -480,6 +481,16 @@ final class CenterRecovery {
                 /* isCancelledLocally= */ false));
     }
 
+    /** Returns the revision whose fields {@code copy} holds. A cancel raises its revision past amends that it ignored. */
+    private static int findContentRevision(RegionEvent copy) {
+        return copy.revisions().reversed().stream()
+                .filter(revision -> !revision.spec().getIsCancelled())
+                .findFirst()
+                .orElseGet(copy.revisions()::getFirst)
+                .spec()
+                .getRevision();
+    }
+
     /** Closes the events that the backup has running, but that were over when the cell was rebuilt. */
     private void mergeClosedEvents(Cell cell) {
         EventTable events = center.getEvents();
@@ -506,10 +517,15 @@ final class CenterRecovery {
                 .orElseGet(() -> EventRecord.newBuilder()
                         .setEventId(eventId)
                         .setEventNumber(events.listEvents().size() + 1L));
-        EventSpec newest = copiesByRegion.values().stream()
-                .map(RegionEvent::getSpec)
-                .max(Comparator.comparingInt(EventSpec::getRevision))
-                .orElseThrow();
+        EventSpec newest = Collections.max(
+                        copiesByRegion.values(), Comparator.comparingInt(CenterRecovery::findContentRevision))
+                .getSpec()
+                .toBuilder()
+                .setRevision(copiesByRegion.values().stream()
+                        .mapToInt(copy -> copy.getSpec().getRevision())
+                        .max()
+                        .orElseThrow())
+                .build();
         if (newest.getRevision() <= event.getRevision()) {
             return;
         }
