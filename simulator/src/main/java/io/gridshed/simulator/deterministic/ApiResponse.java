@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 record ApiResponse(String body, @Nullable Problem problem) {
     static final ApiResponse TIMEOUT = new ApiResponse("", ProblemType.OUTCOME_UNKNOWN.createProblem("No answer"));
 
+    /** The answer of a node that has not run the request's handler. */
+    static final ApiResponse NOT_CAUGHT_UP =
+            new ApiResponse("", ProblemType.UNAVAILABLE.createProblem("The node has not caught up"));
+
     boolean isSuccessful() {
         return problem == null;
     }
@@ -31,7 +35,8 @@ record ApiResponse(String body, @Nullable Problem problem) {
     /** Returns the outcome of a file upload, whose body has one report per line. */
     Outcome parseUploadOutcome(Class<? extends UploadReport> type) {
         if (!isSuccessful()) {
-            return isRetryable() ? Outcome.UNKNOWN : Outcome.REFUSED;
+            // The model takes the values of an unknown outcome for possible until the end of the run.
+            return isRetryable() && !equals(NOT_CAUGHT_UP) ? Outcome.UNKNOWN : Outcome.REFUSED;
         }
         return requireNonNull(
                 parseDocument(body.lines().toList().getLast(), type).outcome());

@@ -152,7 +152,11 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                         .isOwnedAt(
                                 store.registry().findDeviceIndex(home.deviceId),
                                 store.getOwnershipMillis(home.deviceId, startMillis)));
-        if (!isAtOwner) {
+        // A cell's loss can erase a stay that began with a re-enrollment. The reading must still be stored.
+        boolean mayLackOwner =
+                context.model().registry.findRegions(home.deviceId).contains("")
+                        && context.model().readings.mayPrecedeRebuild(new ReadingModel.Key(home.deviceId, startMillis));
+        if (!isAtOwner && (holders.isEmpty() || !mayLackOwner)) {
             context.observer()
                     .reportViolation(
                             "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"

@@ -71,7 +71,7 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     /** Runs the route's handler. Call this on a thread of the process. An internal error fails the seed. */
     final ApiResponse handleCall(ApiCall call, String idempotencyKey) {
         if (!getMainLog().awaitReady().isDone()) {
-            return new ApiResponse("", ProblemType.UNAVAILABLE.createProblem("The node has not caught up"));
+            return ApiResponse.NOT_CAUGHT_UP;
         }
         Route route = getRoutes().stream()
                 .filter(candidate -> candidate.method().equals(call.method())

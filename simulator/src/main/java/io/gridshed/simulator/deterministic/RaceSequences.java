@@ -7,7 +7,6 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 
 /** Times a request and a fault against each other, in orders that independent draws rarely form. */
 final class RaceSequences extends RequestSource {
-    private static final String EXEMPT_HOME_ID = "exempt-home";
 
     /** A link outage in which a device tries each of its nodes several times. */
     private static final long NODE_FAILURE_MICROS = 45 * EventQueue.SECOND;
@@ -67,6 +66,7 @@ final class RaceSequences extends RequestSource {
                 .filter(home -> home.findFormerRegion().isPresent())
                 .findFirst()
                 .ifPresent(home -> {
+                    context.observer().writeTrace(() -> home.deviceId + " loses its link and its former region");
                     homeFaults.impairLink(home, new Impairment(1, 0, null), NODE_FAILURE_MICROS);
                     serverFaults.cutSitePower(home.findFormerRegion().orElseThrow(), context.getRemainingFaultMicros());
                     context.queue().scheduleTask(NODE_FAILURE_MICROS / 2, events::cancelRunningEvents);
@@ -75,12 +75,14 @@ final class RaceSequences extends RequestSource {
 
     /** Imports a few devices into an exempt home, each while its link delays a curtailment. */
     void importIntoExemptHome() {
-        exemptions.exemptHome(EXEMPT_HOME_ID);
+        // No other request names this home.
+        String homeId = "home-3";
+        exemptions.exemptHome(homeId);
         for (SimulatedHome home : random.shuffleItems(homes).subList(0, 3)) {
             home.awaitCurtailment(() -> {
                 if (context.hasFaults()) {
                     homeFaults.impairLink(home, new Impairment(0, 1, null), 10 * EventQueue.SECOND);
-                    operator.runLater(0, () -> registry.importIntoHome(home, EXEMPT_HOME_ID));
+                    operator.runLater(0, () -> registry.importIntoHome(home, homeId));
                 }
             });
         }

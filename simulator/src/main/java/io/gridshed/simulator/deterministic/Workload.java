@@ -70,7 +70,7 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.2, 6, races::extendEventDuringOutage);
         repeatInSomeSeeds(0.2, 12, races::cancelWhileFormerRegionIsDown);
         if (random.drawBoolean(0.2)) {
-            races.importIntoExemptHome();
+            context.queue().scheduleTask(START_DELAY_MICROS - 1, races::importIntoExemptHome);
         }
         if (context.parameters().hasResults()) {
             repeatInSomeSeeds(0.5, 10, results::correctReading);

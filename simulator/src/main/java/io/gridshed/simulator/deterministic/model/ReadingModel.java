@@ -88,7 +88,7 @@ public final class ReadingModel {
     }
 
     /** Returns whether a lost cell may have held the commands or corrections of the interval. */
-    boolean mayPrecedeRebuild(Key key) {
+    public boolean mayPrecedeRebuild(Key key) {
         return registry.findRegions(key.deviceId()).stream()
                 .anyMatch(region -> key.startMillis() * 1000 < rebuildMicrosByRegion.getOrDefault(region, 0L));
     }
