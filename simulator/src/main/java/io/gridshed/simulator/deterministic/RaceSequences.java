@@ -9,7 +9,7 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 final class RaceSequences extends RequestSource {
 
     /** A link outage in which a device tries each of its nodes several times. */
-    private static final long NODE_FAILURE_MICROS = 45 * EventQueue.SECOND;
+    private static final long NODE_FAILURE_MICROS = 95 * EventQueue.SECOND;
 
     /** Longer than the time in which a reachable device must apply a release. */
     private static final long RELEASE_MICROS = 65 * EventQueue.SECOND;
@@ -57,11 +57,24 @@ final class RaceSequences extends RequestSource {
                 });
     }
 
-    /** A moved device loses its link, and its former region loses power. The link returns to a cancel. */
-    void cancelWhileFormerRegionIsDown() {
-        if (context.getRemainingFaultMicros() < NODE_FAILURE_MICROS + RELEASE_MICROS) {
-            return;
+    /** Does nothing unless the faults last long enough for the whole sequence. */
+    void scheduleLossOfFormerRegion(long firstEventMicros) {
+        long lossMicros = firstEventMicros + 10 * EventQueue.SECOND;
+        if (context.getRemainingFaultMicros() >= lossMicros + NODE_FAILURE_MICROS + RELEASE_MICROS) {
+            context.queue().scheduleTask(firstEventMicros / 2, this::moveDevicesEarly);
+            context.queue().scheduleTask(lossMicros, this::cancelWhileFormerRegionIsDown);
         }
+    }
+
+    /** Lets the first event command devices whose bootstrap nodes are in another region. */
+    private void moveDevicesEarly() {
+        for (int count = 0; count < 8; count++) {
+            registry.moveDevices();
+        }
+    }
+
+    /** A moved device loses its link, and its former region loses power. The link returns to a cancel. */
+    private void cancelWhileFormerRegionIsDown() {
         homes.stream()
                 .filter(home -> home.findFormerRegion().isPresent())
                 .findFirst()
@@ -69,7 +82,7 @@ final class RaceSequences extends RequestSource {
                     context.observer().writeTrace(() -> home.deviceId + " loses its link and its former region");
                     homeFaults.impairLink(home, new Impairment(1, 0, null), NODE_FAILURE_MICROS);
                     serverFaults.cutSitePower(home.findFormerRegion().orElseThrow(), context.getRemainingFaultMicros());
-                    context.queue().scheduleTask(NODE_FAILURE_MICROS / 2, events::cancelRunningEvents);
+                    context.queue().scheduleTask(EventQueue.SECOND, events::cancelRunningEvents);
                 });
     }
 

@@ -68,7 +68,9 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.5, 4, recovery::loseSite);
         var races = new RaceSequences(dependencies, events, registry, exemptions, homeFaults, serverFaults);
         repeatInSomeSeeds(0.2, 6, races::extendEventDuringOutage);
-        repeatInSomeSeeds(0.2, 12, races::cancelWhileFormerRegionIsDown);
+        if (random.drawBoolean(0.25)) {
+            races.scheduleLossOfFormerRegion(START_DELAY_MICROS);
+        }
         if (random.drawBoolean(0.2)) {
             context.queue().scheduleTask(START_DELAY_MICROS - 1, races::importIntoExemptHome);
         }
