@@ -5,12 +5,15 @@ import json
 import math
 import random
 import struct
+import threading
 import time
 
-from harness import EVENT_LOOP, HOST, READING_INTERVAL_S
+from harness import HOST, READING_INTERVAL_S
 
 MQTT_PORT_OFFSET = 6
 POWER_W = 3600  # 0 W while curtailed.
+EVENT_LOOP = asyncio.new_event_loop()
+threading.Thread(target=EVENT_LOOP.run_forever, daemon=True).start()
 
 
 def encode_string(text):

@@ -1,6 +1,6 @@
 """Runs random events, moves, removals, outages of devices and faults of nodes on real processes, and checks the payments.
 
-Usage: SEED=1 PYTHONPATH=known-bugs/replication python3 known-bugs/results/random_credit.py ./gridshed
+Usage: SEED=1 python3 fault-tests/random_credit.py ./gridshed
 
 DURATION_S sets the length of the history. The exit status is 0 if all checks hold, 1 on a violation and 2 if the set-up failed.
 """
@@ -11,11 +11,12 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 from collections import Counter, defaultdict
 from datetime import datetime, timezone
 
-from harness import READING_INTERVAL_S, report_check, require_condition, run_test, wait_until
+from harness import READING_INTERVAL_S, Cluster, report_check, require_condition, run_test, wait_until
 from mqtt_fleet import POWER_W, Device
 
 DEVICES_PER_REGION = 60
@@ -114,7 +115,7 @@ class RandomHistory:
         node_id = self.generator.choice(self.cluster.node_ids[self.generator.choice(self.cluster.regions)])
         self.cluster.kill_node(node_id)
         self.cluster.start_node(node_id)
-        self.cluster.wait_for_ready_nodes([node_id])
+        require_condition(wait_until(lambda: self.cluster.is_node_ready(node_id), 90), f"node_id={node_id} is not ready")
 
     def toggle_links(self):
         for device in self.generator.sample(self.devices, 14):
@@ -275,4 +276,4 @@ def test_random_history(cluster):
     check_audits(cluster, history.event_ids[:2])
 
 
-run_test(test_random_history, voter_count=3, heap_mb=320)
+run_test(test_random_history, lambda: Cluster(os.path.abspath(sys.argv[1]), voter_count=3, heap_mb=320))
