@@ -19,5 +19,8 @@ Readings that 0.2.0 has stored carry no marker, so their shed stays unpaid.
 
 Seeds 1 to 3 of the random payments had 2,661 curtailed intervals, 491 of them of moved devices. None within its event was uncredited; 76 lay after the end of the event that a device still obeyed, and are not paid.
 
+**What remains.** A run of seed 4 for 40 s failed on one of 217 intervals: the new region curtailed a device for 5 s of the interval in which it had moved. That reading belongs to the former region, by its start.
+The opposite marker, which keeps such a reading in the new region unless the former one commanded the device in it, is not built.
+
 **Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../docs/development.md#random-payments).
 The simulation's check that the owner has each reading now takes the owner at the marked time.
