@@ -8,8 +8,10 @@ import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
@@ -74,6 +77,23 @@ class ResultParticipantsTest {
         reportStatus(5, 9, forwarded.appliedSequenceNumber().index(), 60);
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The interval of a move belongs to the former region, also if only the new one curtails in it",
+            withExceptions = AssertionError.class)
+    void creditsTheIntervalOfAMoveInWhichOnlyTheNewRegionCurtails() {
+        TransferRecord record = region.applyChange(change -> change.setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")))
+                .getTransferRecords(0);
+        region.advanceTo(toMillis(4) + 1);
+        region.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
+                .setEpoch(5)
+                .addRecords(record.toBuilder().setTransferMillis(toMillis(4) + 1))));
+        startEvent(createTimedSpec("A", 4, 7));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
     }
 
     @Test
