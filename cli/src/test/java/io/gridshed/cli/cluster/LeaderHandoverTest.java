@@ -117,7 +117,7 @@ class LeaderHandoverTest {
                 (_, method, arguments) -> method.getName().equals("isConnected")
                                 && serviceName.equals(CENTER_CONNECTION)
                                 && isImpaired.test(nodeId)
-                        ? Boolean.FALSE
+                        ? false
                         : method.invoke(intercepted, arguments));
         return new NodeContext(
                 context.config(),

@@ -45,7 +45,7 @@ class CommitAnnouncementTest {
             }
         };
         var proposals = new ProposalTracker(TestGroup.GROUP_NAME, TestGroup.TIMEOUT);
-        try (var group = new TestGroup(directory, 1, Long.MAX_VALUE)) {
+        try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
             var adapter = new StateMachineAdapter(
                     stateMachine, group.getOptions(0), group.openDirectory(0), null, proposals, listener);
             LogEntryProto entry = LogEntryProto.newBuilder()
