@@ -67,7 +67,7 @@ class CheckCommandTest {
     void refusesHistoryWithoutEveryShardAndDeviceLog() throws IOException {
         shardCount = 2;
         writeHistory(1, 2);
-        var shard = new SimulatorRecord(10, 1, 1, 10, 1, 0, 0, 0, 0, 0, 0, 0, 1);
+        var shard = new SimulatorRecord(10, 1, 1, 10, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1);
         for (int index = 0; index < shardCount; index++) {
             try (var history = HistoryWriter.createForShard(directory, index)) {
                 history.appendRecord(HistoryFile.SIMULATOR, shard);

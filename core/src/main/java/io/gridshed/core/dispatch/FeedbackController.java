@@ -55,6 +55,7 @@ final class FeedbackController {
     private final SettlingModel.Forecast settling;
     private final double driftWattsPerSecond;
     private final double excessDecreaseWatts;
+
     private final double releaseReserveWatts;
     private final double samplingReserveWatts;
     private final ShedTrend trend;
@@ -122,6 +123,11 @@ final class FeedbackController {
         return Math.hypot(
                 estimate.standardErrorWatts(),
                 DRIFT_RELATIVE_ERROR * driftWattsPerSecond * estimate.reportAgeSeconds());
+    }
+
+    /** Returns the response that may have occurred without being reported. A late meter looks like a late appliance. */
+    double getUnreportedWatts() {
+        return Math.max(settling.additions().maximumWatts(), settling.releases().maximumWatts());
     }
 
     /** Returns the effect of the commands that are in flight or settling, if every outstanding addition takes effect. */

@@ -6,12 +6,17 @@ import io.gridshed.core.observation.proto.PresenceChanges;
 import io.gridshed.core.observation.proto.PresenceQuery;
 import io.gridshed.core.selection.Presence;
 import io.gridshed.core.selection.PresenceSource;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
 import java.util.Optional;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Finds presence as the committed one plus the changes that each node sees in its partition. Not thread-safe. */
 public final class ObservedPresence implements PresenceSource {
+    /** Most of a smaller number of thermostats may be idle by chance. */
+    private static final int MINIMUM_THERMOSTAT_COUNT = 200;
+
     private final RegionObservations observations;
     private final long timeoutMillis;
 
@@ -31,18 +36,45 @@ public final class ObservedPresence implements PresenceSource {
         int uncoveredCount = 0;
         var query =
                 PresenceQuery.newBuilder().setShouldRemoveUncovered(uncoveredSinceMillis < nowMillis - timeoutMillis);
-        for (PresenceChanges changes : observations.findPresenceChanges(query.build(), nowMillis)) {
+        List<PresenceChanges> partitions = observations.findPresenceChanges(query.build(), nowMillis);
+        for (PresenceChanges changes : partitions) {
             reporting.or(Bitmaps.decodeBitmap(changes.getAddedDevices()));
             reporting.andNot(Bitmaps.decodeBitmap(changes.getRemovedDevices()));
             profiler.addProfile(changes.getPower());
             uncoveredCount += changes.getUncoveredCount();
         }
         uncoveredSinceMillis = uncoveredCount == 0 ? Long.MAX_VALUE : Math.min(uncoveredSinceMillis, nowMillis);
-        RoaringBitmap disqualified = observations
+        RoaringBitmap surveyed = observations
                 .local()
                 .findDisqualifiedDevices()
                 .map(BitSetUtil::bitmapOf)
                 .orElse(committed.disqualifiedDevices());
+        RoaringBitmap disqualified = RoaringBitmap.or(surveyed, findUnverifiedThermostats(committed, partitions));
         return Optional.of(new Presence(reporting, disqualified, profiler.toProfile()));
+    }
+
+    /**
+     * Returns the thermostats without history that connected idle while most were idle, and have not run since. Such a one
+     * sheds nothing, or has a dead meter that hides its shed, so leaving it out is right in both cases.
+     */
+    private RoaringBitmap findUnverifiedThermostats(Presence committed, List<PresenceChanges> partitions) {
+        int thermostatCount = partitions.stream()
+                .mapToInt(PresenceChanges::getThermostatCount)
+                .sum();
+        int idleCount = partitions.stream()
+                .mapToInt(PresenceChanges::getIdleThermostatCount)
+                .sum();
+        boolean areMostIdle = thermostatCount >= MINIMUM_THERMOSTAT_COUNT && 2 * idleCount > thermostatCount;
+        RoaringBitmap unverified = committed.disqualifiedDevices().clone();
+        for (PresenceChanges changes : partitions) {
+            if (areMostIdle) {
+                unverified.or(Bitmaps.decodeBitmap(changes.getIdleDevices()));
+            }
+            unverified.andNot(Bitmaps.decodeBitmap(changes.getStartedDevices()));
+        }
+        unverified.andNot(observations.local().getDevicesWithHistory());
+        return Bitmaps.filterBitmap(
+                unverified,
+                deviceIndex -> observations.state().getRegistry().getDeviceType(deviceIndex) == DeviceType.THERMOSTAT);
     }
 }

@@ -6,6 +6,7 @@ import io.gridshed.core.observation.proto.PresenceChanges;
 import io.gridshed.core.observation.proto.PresenceQuery;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.selection.Presence;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.BitSet;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -20,11 +21,17 @@ final class PartitionPresence {
 
     private static final long MAX_SCAN_INTERVAL_MILLIS = 10_000;
 
+    /** The power is summed again at once when the disqualified devices have changed by this share of the region. */
+    private static final double RESCAN_FRACTION = 0.01;
+
     private final RegionState state;
     private final RoaringBitmap reportingDevices = new RoaringBitmap();
     private RoaringBitmap scannedDevices = new RoaringBitmap();
     private PowerProfiler profiler;
     private long scanMillis;
+    private int scannedDisqualifiedCount;
+    private int thermostatCount;
+    private int idleThermostatCount;
 
     PartitionPresence(RegionState state) {
         this.state = state;
@@ -34,21 +41,31 @@ final class PartitionPresence {
     synchronized PresenceChanges findChanges(PresenceQuery query, RoaringBitmap devices, DeviceReports reports) {
         long intervalMillis =
                 Math.min(MAX_SCAN_INTERVAL_MILLIS, devices.getCardinality() / DEVICES_PER_MILLISECOND_OF_INTERVAL);
-        if (Math.abs(reports.nowMillis() - scanMillis) >= intervalMillis || !devices.equals(scannedDevices)) {
+        Presence committed = state.getCandidateTable().presence();
+        int disqualifiedCount = committed.disqualifiedDevices().getCardinality();
+        if (Math.abs(reports.nowMillis() - scanMillis) >= intervalMillis
+                || !devices.equals(scannedDevices)
+                || Math.abs(disqualifiedCount - scannedDisqualifiedCount)
+                        > RESCAN_FRACTION * state.getRegistry().getDeviceCount()) {
+            scannedDisqualifiedCount = disqualifiedCount;
+            thermostatCount = 0;
+            idleThermostatCount = 0;
             reportingDevices.clear();
             scannedDevices = devices;
             profiler = new PowerProfiler(state);
             scanMillis = reports.nowMillis();
         }
-        Presence committed = state.getCandidateTable().presence();
         // A non-voter has no readings, and so no survey of its own.
-        BitSet disqualified = reports.observations()
-                .findDisqualifiedDevices()
-                .orElseGet(() -> BitSetUtil.bitsetOf(committed.disqualifiedDevices()));
+        BitSet disqualified = BitSetUtil.bitsetOf(committed.disqualifiedDevices());
+        reports.observations().findDisqualifiedDevices().ifPresent(disqualified::or);
         reportingDevices.or(Bitmaps.filterBitmap(RoaringBitmap.andNot(devices, reportingDevices), deviceIndex -> {
             long measurement = reports.getMeasurement(deviceIndex);
             if (measurement != PowerMeasurement.UNKNOWN && !disqualified.get(deviceIndex)) {
                 profiler.addDevice(deviceIndex, PowerMeasurement.getPowerWatts(measurement));
+            }
+            if (isUncurtailedThermostat(deviceIndex, measurement)) {
+                thermostatCount++;
+                idleThermostatCount += ThermostatActivity.isRunning(measurement) ? 0 : 1;
             }
             return measurement != PowerMeasurement.UNKNOWN;
         }));
@@ -56,12 +73,29 @@ final class PartitionPresence {
         silent.and(committed.reportingDevices());
         RoaringBitmap removed = Bitmaps.filterBitmap(
                 silent, deviceIndex -> query.getShouldRemoveUncovered() || reports.isCovered(deviceIndex));
+        RoaringBitmap added = RoaringBitmap.andNot(reportingDevices, committed.reportingDevices());
+        RoaringBitmap idle = Bitmaps.filterBitmap(added, deviceIndex -> {
+            long measurement = reports.getMeasurement(deviceIndex);
+            return isUncurtailedThermostat(deviceIndex, measurement) && !ThermostatActivity.isRunning(measurement);
+        });
+        RoaringBitmap started = Bitmaps.filterBitmap(
+                RoaringBitmap.and(reportingDevices, committed.disqualifiedDevices()),
+                deviceIndex -> ThermostatActivity.isRunning(reports.getMeasurement(deviceIndex)));
         return PresenceChanges.newBuilder()
-                .setAddedDevices(
-                        Bitmaps.encodeBitmap(RoaringBitmap.andNot(reportingDevices, committed.reportingDevices())))
+                .setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setIdleDevices(Bitmaps.encodeBitmap(idle))
+                .setStartedDevices(Bitmaps.encodeBitmap(started))
+                .setThermostatCount(thermostatCount)
+                .setIdleThermostatCount(idleThermostatCount)
                 .setRemovedDevices(Bitmaps.encodeBitmap(removed))
                 .setPower(profiler.toProfile())
                 .setUncoveredCount(silent.getCardinality() - removed.getCardinality())
                 .build();
+    }
+
+    private boolean isUncurtailedThermostat(int deviceIndex, long measurement) {
+        return measurement != PowerMeasurement.UNKNOWN
+                && !PowerMeasurement.isCurtailed(measurement)
+                && state.getRegistry().getDeviceType(deviceIndex) == DeviceType.THERMOSTAT;
     }
 }

@@ -3,8 +3,6 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.protocol.message.DeviceType;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -51,17 +49,13 @@ final class PartitionSampler {
         new EventSampler(event, index, reports, creationLogIndex, settings)
                 .sampleStrata(usedByOthers)
                 .forEach(sample -> aggregate.addStrata(sample.toAggregate()));
-        thermostatActivity
-                .addReports(findControlThermostats(event, index.getStrata(), usedByOthers), reports, settings)
-                .ifPresent(aggregate::setThermostats);
+        thermostatActivity.addReports(
+                findControlThermostats(event, index.getStrata(), usedByOthers), reports, settings, aggregate);
         return aggregate.build();
     }
 
     private static RoaringBitmap findControlThermostats(RegionEvent event, Strata strata, RoaringBitmap usedByOthers) {
-        RoaringBitmap controls = RoaringBitmap.or(IntStream.range(0, strata.getStratumCount())
-                .filter(i -> strata.getDeviceType(i) == DeviceType.THERMOSTAT)
-                .mapToObj(strata::getMembers)
-                .iterator());
+        RoaringBitmap controls = ThermostatActivity.findThermostats(strata);
         controls.andNot(event.selectedDevices());
         controls.andNot(usedByOthers);
         return controls;

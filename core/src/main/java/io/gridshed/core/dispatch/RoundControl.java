@@ -5,7 +5,9 @@ import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Decides one round: applies the controller's correction within the limit on commanded load, and raises alarms. */
@@ -122,9 +124,20 @@ final class RoundControl {
                 .setEstimatedWatts(estimate.estimatedWatts())
                 .setSettlingWatts(controller.getSettlingWatts())
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
+                .setUnobservedWatts(controller.getUnreportedWatts() + computeHiddenWatts())
                 .setCapacityWatts(capacityWatts)
                 .setPausedWatts(decision.getYieldWatts(inputs.pools().paused()))
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));
+    }
+
+    /** A thermostat whose meter is dead sheds as much as the others, and one that is switched off reports the same. */
+    private double computeHiddenWatts() {
+        return inputs.hiddenRatio()
+                * IntStream.range(0, inputs.samples().size())
+                        .filter(i -> inputs.getIndex().getStrata().getDeviceType(i) == DeviceType.THERMOSTAT)
+                        .mapToDouble(i -> inputs.samples().get(i).curtailedCount
+                                * inputs.responses().get(i).additionWatts())
+                        .sum();
     }
 
     /** Returns whether the limit on commanded load reduced the correction. */

@@ -25,7 +25,8 @@ record RoundInputs(
         double eventHours,
         ControllerState learnedState,
         RoaringBitmap withdrawn,
-        boolean hasDeadMeters) {
+        boolean hasDeadMeters,
+        double hiddenRatio) {
     EventIndex getIndex() {
         return selection.index();
     }

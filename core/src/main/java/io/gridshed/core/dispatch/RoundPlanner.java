@@ -177,7 +177,8 @@ public final class RoundPlanner {
                                         state, spec, selection.availability(), nowMillis)))
                         .build(),
                 new RoaringBitmap(),
-                /* hasDeadMeters= */ false);
+                /* hasDeadMeters= */ false,
+                /* hiddenRatio= */ 0);
     }
 
     private RoundInputs measureInputs(RegionEvent event, long nowMillis) {
@@ -232,7 +233,9 @@ public final class RoundPlanner {
                                 settings))
                         .build(),
                 canReplace && estimate.isPresent() ? overdue : new RoaringBitmap(),
-                eventSample.hasDeadMeters());
+                eventSample.hasDeadMeters(),
+                ThermostatActivity.computeHiddenRatio(
+                        partitions, index.getStrata(), observations.local().getDevicesWithHistory()));
     }
 
     private static double sumWatts(

@@ -1,9 +1,11 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.ThermostatCounts;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -20,6 +22,9 @@ final class ThermostatActivity {
     private static final int MINIMUM_CONTROL_COUNT = 200;
     private static final int RUNNING_WATTS = 50;
 
+    /** It keeps {@link #computeHiddenRatio} finite while no thermostat runs. */
+    private static final double MINIMUM_VERIFIED_FRACTION = 0.1;
+
     private final RoaringBitmap startedDevices = new RoaringBitmap();
     private long firstMillis = Long.MAX_VALUE;
 
@@ -30,8 +35,12 @@ final class ThermostatActivity {
         this.observedDevices = observedDevices;
     }
 
-    /** Takes in the reports of {@code controls}, and returns their counts once the observation is long enough. */
-    Optional<ThermostatCounts> addReports(RoaringBitmap controls, DeviceReports reports, DispatchSettings settings) {
+    /** Takes in the reports of {@code controls}, and sets their counts in {@code aggregate}; those for the alarm once the observation is long enough. */
+    void addReports(
+            RoaringBitmap controls,
+            DeviceReports reports,
+            DispatchSettings settings,
+            EventAggregate.Builder aggregate) {
         RoaringBitmapWriter<RoaringBitmap> running =
                 RoaringBitmapWriter.writer().constantMemory().get();
         RoaringBitmapWriter<RoaringBitmap> idle =
@@ -39,21 +48,55 @@ final class ThermostatActivity {
         RoaringBitmap.and(controls, observedDevices).forEach((int deviceIndex) -> {
             long measurement = reports.getMeasurement(deviceIndex);
             if (measurement != PowerMeasurement.UNKNOWN) {
-                (PowerMeasurement.getPowerWatts(measurement) > RUNNING_WATTS ? running : idle).add(deviceIndex);
+                (isRunning(measurement) ? running : idle).add(deviceIndex);
             }
         });
         startedDevices.or(running.get());
         firstMillis = Math.min(firstMillis, reports.nowMillis());
-        if (reports.nowMillis() - firstMillis
-                < OBSERVATION_HOURS * settings.previewInterval().toMillis()) {
-            return Optional.empty();
-        }
         int runningCount = running.get().getCardinality();
-        return Optional.of(ThermostatCounts.newBuilder()
-                .setRunningCount(runningCount)
-                .setReportingCount(runningCount + idle.get().getCardinality())
-                .setNeverRunningCount(RoaringBitmap.andNotCardinality(idle.get(), startedDevices))
-                .build());
+        int reportingCount = runningCount + idle.get().getCardinality();
+        RoaringBitmap neverRunning = RoaringBitmap.andNot(idle.get(), startedDevices);
+        aggregate.setControlThermostatCount(reportingCount).setUnverifiedThermostatCount(neverRunning.getCardinality());
+        if (reports.nowMillis() - firstMillis
+                >= OBSERVATION_HOURS * settings.previewInterval().toMillis()) {
+            aggregate.setThermostats(ThermostatCounts.newBuilder()
+                    .setRunningCount(runningCount)
+                    .setReportingCount(reportingCount)
+                    .setNeverRunningCount(neverRunning.getCardinality()));
+        }
+    }
+
+    /**
+     * Returns the most shed that dead meters can hide, relative to the measured shed of thermostats.
+     *
+     * @param devicesWithHistory those whose meter a survey of their readings has checked
+     */
+    static double computeHiddenRatio(List<EventAggregate> partitions, Strata strata, RoaringBitmap devicesWithHistory) {
+        RoaringBitmap thermostats = findThermostats(strata);
+        double uncheckedFraction = RoaringBitmap.andNotCardinality(thermostats, devicesWithHistory)
+                / Math.max(1.0, thermostats.getCardinality());
+        int controlCount = partitions.stream()
+                .mapToInt(EventAggregate::getControlThermostatCount)
+                .sum();
+        double unverifiedCount = Math.min(
+                uncheckedFraction * controlCount,
+                partitions.stream()
+                        .mapToInt(EventAggregate::getUnverifiedThermostatCount)
+                        .sum());
+        return unverifiedCount
+                / Math.max(1, Math.max(MINIMUM_VERIFIED_FRACTION * controlCount, controlCount - unverifiedCount));
+    }
+
+    /** Returns a new bitmap. */
+    static RoaringBitmap findThermostats(Strata strata) {
+        return RoaringBitmap.or(IntStream.range(0, strata.getStratumCount())
+                .filter(i -> strata.getDeviceType(i) == DeviceType.THERMOSTAT)
+                .mapToObj(strata::getMembers)
+                .iterator());
+    }
+
+    static boolean isRunning(long measurement) {
+        return measurement != PowerMeasurement.UNKNOWN && PowerMeasurement.getPowerWatts(measurement) > RUNNING_WATTS;
     }
 
     /** Returns whether the counts of several partitions indicate dead meters. */

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -51,6 +52,7 @@ public final class DeviceObservations {
     private final DenseSlots slots;
 
     private volatile Optional<BitSet> disqualifiedDevices = Optional.empty();
+    private volatile RoaringBitmap devicesWithHistory = new RoaringBitmap();
 
     /** Creates the observations of a node that serves every device. */
     public DeviceObservations() {
@@ -113,6 +115,15 @@ public final class DeviceObservations {
     /** Replaces the devices with a faulty meter. The caller must not modify {@code deviceIndexes} afterwards. */
     public void setDisqualifiedDevices(BitSet deviceIndexes) {
         disqualifiedDevices = Optional.of(deviceIndexes);
+    }
+
+    /** Returns the devices of which the last survey had enough readings to find a dead meter. Do not modify the result. */
+    public RoaringBitmap getDevicesWithHistory() {
+        return devicesWithHistory;
+    }
+
+    public void setDevicesWithHistory(BitSet deviceIndexes) {
+        devicesWithHistory = BitSetUtil.bitmapOf(deviceIndexes);
     }
 
     /** Returns when any node last received an authenticated message from the device, or {@link #NONE}. */

@@ -8,10 +8,12 @@ import java.util.Optional;
 public final class MeterSurvey {
     private final Map<MeterDiagnosis, BitSet> devicesByDiagnosis;
     private final BitSet disqualifiedDevices;
+    private final BitSet devicesWithHistory;
 
-    MeterSurvey(Map<MeterDiagnosis, BitSet> devicesByDiagnosis, BitSet disqualifiedDevices) {
+    MeterSurvey(Map<MeterDiagnosis, BitSet> devicesByDiagnosis, BitSet disqualifiedDevices, BitSet devicesWithHistory) {
         this.devicesByDiagnosis = devicesByDiagnosis;
         this.disqualifiedDevices = disqualifiedDevices;
+        this.devicesWithHistory = devicesWithHistory;
     }
 
     public Optional<MeterDiagnosis> findDiagnosis(int deviceIndex) {
@@ -26,6 +28,11 @@ public final class MeterSurvey {
     /** Returns a copy of the devices that have a diagnosis, and enough history to be kept out of events for it. */
     public BitSet copyDisqualifiedDevices() {
         return (BitSet) disqualifiedDevices.clone();
+    }
+
+    /** Returns a copy of the devices that have enough history for a diagnosis. */
+    public BitSet copyDevicesWithHistory() {
+        return (BitSet) devicesWithHistory.clone();
     }
 
     public int countDisqualifiedDevices() {

@@ -31,6 +31,7 @@ public final class MeterSurveyor {
     private final int intervalSeconds;
     private final Map<MeterDiagnosis, BitSet> devicesByDiagnosis = new EnumMap<>(MeterDiagnosis.class);
     private final BitSet disqualifiedDevices = new BitSet();
+    private final BitSet devicesWithHistory = new BitSet();
     private final BitSet constantDevices = new BitSet();
     private final BitSet idleDevices = new BitSet();
 
@@ -103,6 +104,7 @@ public final class MeterSurveyor {
 
     private void judgeDevice(int deviceIndex, Summary readings) {
         boolean hasHistory = (long) readings.uncurtailedCount() * intervalSeconds >= MIN_HISTORY.toSeconds();
+        devicesWithHistory.set(deviceIndex, hasHistory);
         if (readings.belowCount() + readings.aboveCount() >= MIN_IMPOSSIBLE_COUNT) {
             addDiagnosis(
                     deviceIndex,
@@ -136,7 +138,7 @@ public final class MeterSurveyor {
                 disqualifiedDevices.set(deviceIndex);
             }
         });
-        return new MeterSurvey(devicesByDiagnosis, disqualifiedDevices);
+        return new MeterSurvey(devicesByDiagnosis, disqualifiedDevices, devicesWithHistory);
     }
 
     private void addDiagnosis(int deviceIndex, MeterDiagnosis diagnosis) {

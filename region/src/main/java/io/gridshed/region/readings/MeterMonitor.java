@@ -79,6 +79,7 @@ final class MeterMonitor extends MeterServiceGrpc.MeterServiceImplBase {
             MeterSurvey result = MeterSurveyor.surveyMeters(
                     control.getState().getRegistry(), readings, readingsIndex, nowMillis, Thread::yield);
             observations.local().setDisqualifiedDevices(result.copyDisqualifiedDevices());
+            observations.local().setDevicesWithHistory(result.copyDevicesWithHistory());
             surveyedIndex = readingsIndex;
             surveyEndNanos = timeSource.getMonotonicNanos();
             surveyDurationNanos = surveyEndNanos - startNanos;

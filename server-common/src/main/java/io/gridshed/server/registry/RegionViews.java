@@ -277,7 +277,8 @@ public final class RegionViews {
 
     private static @Nullable Double getMarginMw(RoundMeasurement measurement) {
         return measurement.hasShedWatts()
-                ? toMegawatts(NORMAL_QUANTILE_95 * measurement.getStandardErrorWatts())
+                ? toMegawatts(
+                        NORMAL_QUANTILE_95 * measurement.getStandardErrorWatts() + measurement.getUnobservedWatts())
                 : null;
     }
 

@@ -44,6 +44,7 @@ public abstract class Appliance implements Cloneable {
     private int curtailedStepCount;
     private boolean isOverridden;
     private boolean hasViolatedComfort;
+    private boolean hasCrossedLimitWhileRecovering;
 
     /** Null if commands take effect at once. */
     private @Nullable Actuator actuator;
@@ -73,6 +74,7 @@ public abstract class Appliance implements Cloneable {
             int stepMillis = clock.getStepMillis();
             finishStep(baselinePowerWatts - stepShedWattMillis / stepMillis, baselinePowerWatts);
             hasViolatedComfort |= isViolatingComfort();
+            hasCrossedLimitWhileRecovering |= isBeyondLimitWhileRecovering();
             stepShedWattMillis = 0;
             stepEndMillis += stepMillis;
             stepIndex++;
@@ -172,6 +174,11 @@ public abstract class Appliance implements Cloneable {
         return hasViolatedComfort;
     }
 
+    /** Returns whether an earlier curtailment ever took the appliance beyond its comfort limit, although it was running again. */
+    public final boolean hasCrossedLimitWhileRecovering() {
+        return hasCrossedLimitWhileRecovering;
+    }
+
     /**
      * Returns the reading of an interval before the origin, in constant time and without changing any state. History
      * has the model's daily shape, but is not continuous with the state at the origin.
@@ -203,6 +210,11 @@ public abstract class Appliance implements Cloneable {
 
     /** Judges the state after a step. It must not share logic with the enforcement that it checks. */
     abstract boolean isViolatingComfort();
+
+    /** Returns whether the state after a step is beyond the limit, that of the baseline is not, and no command prevents recovery. */
+    boolean isBeyondLimitWhileRecovering() {
+        return false;
+    }
 
     abstract double getHistoryPowerWatts(double hour);
 

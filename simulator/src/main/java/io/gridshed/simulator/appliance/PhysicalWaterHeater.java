@@ -109,6 +109,11 @@ final class PhysicalWaterHeater extends Appliance {
     }
 
     @Override
+    boolean isBeyondLimitWhileRecovering() {
+        return !wasHeatWithheld && actual.celsius < getMinimumCelsius() && baseline.celsius >= getMinimumCelsius();
+    }
+
+    @Override
     double getHistoryPowerWatts(double hour) {
         long slotIndex = (long) Math.floor(hour * HISTORY_SLOTS_PER_HOUR + drawUniform(0, "history phase"));
         return drawUniform(slotIndex, "history") < getDutyFraction(hour) ? ELEMENT_WATTS : 0;

@@ -227,6 +227,7 @@ public final class SimulatedFleet implements Fleet {
                 datagrams.receivedCount(),
                 datagrams.dropCount(),
                 groups.stream().mapToInt(DeviceGroup::countComfortViolations).sum(),
+                groups.stream().mapToInt(DeviceGroup::countComfortCrossings).sum(),
                 options.population().getDefinition().behavior().timeFactor());
     }
 

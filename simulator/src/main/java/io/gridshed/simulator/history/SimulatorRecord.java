@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * @param cpuSeconds of the whole process, with garbage collection and history compression
  * @param socketDropCount datagrams that a full send buffer refused
  * @param comfortViolationCount appliances whose comfort limit a command crossed
+ * @param comfortCrossingCount water heaters that a draw took below their limit only because a curtailment had left them colder
  * @param timeFactor appliance seconds per wall second
  */
 public record SimulatorRecord(
@@ -24,4 +25,5 @@ public record SimulatorRecord(
         long receivedDatagramCount,
         long socketDropCount,
         int comfortViolationCount,
+        int comfortCrossingCount,
         double timeFactor) {}

@@ -9,14 +9,15 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplianceTest {
     private static final long ORIGIN_MILLIS = 1_800_000_000_000L;
@@ -80,24 +81,24 @@ class ApplianceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A tank that falls below its limit only because it was curtailed counts as no violation",
-            withExceptions = AssertionError.class)
     void countsEveryWaterHeaterThatACurtailmentTakesBelowItsLimit() {
         List<Appliance> fleet =
                 startCurtailments(createPhysical(DeviceType.WATER_HEATER, 20_000), new Action.WaterHeaterShed());
 
+        Set<Appliance> crossed = new HashSet<>();
         for (int minute = 1; minute <= 240; minute++) {
             for (Appliance appliance : fleet) {
                 var heater = (PhysicalWaterHeater) appliance;
                 heater.advanceTo(ORIGIN_MILLIS + minute * 60_000L);
-                if (heater.getCelsius() < 39.5 && heater.getBaselineCelsius() >= 40) {
-                    assertThat(heater.hasViolatedComfort())
-                            .as("celsius=%.1f baseline_celsius=%.1f", heater.getCelsius(), heater.getBaselineCelsius())
-                            .isTrue();
+                if (heater.getCelsius() < 40 && heater.getBaselineCelsius() >= 40) {
+                    crossed.add(heater);
                 }
             }
         }
+
+        assertThat(fleet.stream().filter(Appliance::hasCrossedLimitWhileRecovering))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(crossed);
     }
 
     /** Tightening the limit afterwards puts the appliance outside it, which the check must notice. */

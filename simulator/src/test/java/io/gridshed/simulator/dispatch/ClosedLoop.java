@@ -29,7 +29,17 @@ final class ClosedLoop {
     record Truth(double shedWattHours, double shedWatts) {}
 
     /** The state after each {@link #SAMPLE_SECONDS}. {@code reportedWatts} is NaN unless every region measured then. */
-    record Sample(int timeSeconds, Truth truth, double reportedWatts, double standardErrorWatts) {}
+    record Sample(
+            int timeSeconds, Truth truth, double reportedWatts, double standardErrorWatts, double unobservedWatts) {
+        /** Returns the half-width of the live 95% interval. */
+        double getMarginWatts() {
+            return 1.96 * standardErrorWatts + unobservedWatts;
+        }
+
+        boolean isTruthCovered() {
+            return Math.abs(reportedWatts - truth.shedWatts()) <= getMarginWatts();
+        }
+    }
 
     final Map<String, LoopRegion> regions = new LinkedHashMap<>();
     final List<Sample> samples = new ArrayList<>();
@@ -196,6 +206,7 @@ final class ClosedLoop {
                 regions.values().parallelStream().map(LoopRegion::measureTruth).toList();
         double reportedWatts = 0;
         double variance = 0;
+        double unobservedWatts = 0;
         for (LoopRegion region : regions.values()) {
             for (String eventId : specs.keySet()) {
                 RoundMeasurement measurement = getMeasurement(region.getEvent(eventId));
@@ -203,11 +214,12 @@ final class ClosedLoop {
                         ? measurement.getShedWatts()
                         : Double.NaN;
                 variance += measurement.getStandardErrorWatts() * measurement.getStandardErrorWatts();
+                unobservedWatts += measurement.getUnobservedWatts();
             }
         }
         var truth = new Truth(
                 truths.stream().mapToDouble(Truth::shedWattHours).sum(),
                 truths.stream().mapToDouble(Truth::shedWatts).sum());
-        samples.add(new Sample(timeSeconds, truth, reportedWatts, Math.sqrt(variance)));
+        samples.add(new Sample(timeSeconds, truth, reportedWatts, Math.sqrt(variance), unobservedWatts));
     }
 }

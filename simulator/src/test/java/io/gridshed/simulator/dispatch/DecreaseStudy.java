@@ -2,6 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.base.Splitter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,7 +20,7 @@ final class DecreaseStudy {
 
     private DecreaseStudy() {}
 
-    /** Arguments: FLEET[,FLEET] DEVICE_COUNT FIRST_SEED LAST_SEED DECREASE_PERCENT[,DECREASE_PERCENT] EVENT_MINUTES. */
+    /** Arguments: FLEET[,FLEET] DEVICE_COUNT FIRST_SEED LAST_SEED DECREASE_PERCENT[,DECREASE_PERCENT] EVENT_MINUTES [cancel]. */
     static void main(String[] arguments) {
         for (String fleetName : Splitter.on(',').split(arguments[0])) {
             for (String percent : Splitter.on(',').split(arguments[4])) {
@@ -29,7 +30,8 @@ final class DecreaseStudy {
                             Integer.parseInt(arguments[1]),
                             seed,
                             Integer.parseInt(percent),
-                            Integer.parseInt(arguments[5]));
+                            Integer.parseInt(arguments[5]),
+                            List.of(arguments).contains("cancel"));
                     System.out.printf(
                             "%s decrease=%s%% seed=%d dip=%.1f%% standard_error=%.1f%% minutes=%s%n",
                             fleetName,
@@ -46,6 +48,12 @@ final class DecreaseStudy {
     }
 
     static Decrease runDecrease(String fleetName, int deviceCount, long seed, int decreasePercent, int eventMinutes) {
+        return runDecrease(fleetName, deviceCount, seed, decreasePercent, eventMinutes, /* shouldCancel= */ false);
+    }
+
+    /** @param shouldCancel whether every device is released instead, which shows how fast the appliances let the shed fall */
+    static Decrease runDecrease(
+            String fleetName, int deviceCount, long seed, int decreasePercent, int eventMinutes, boolean shouldCancel) {
         LoopFleet fleet = switch (fleetName) {
             case "physical" -> LoopFleet.PHYSICAL;
             case "statistical" -> LoopFleet.STATISTICAL;
@@ -59,7 +67,11 @@ final class DecreaseStudy {
         loop.runUntil(START_SECONDS);
         loop.submitEvent(loop.createSpec("E1", WATTS_PER_DEVICE * deviceCount, START_SECONDS, lastSeconds + 240));
         loop.runUntil(amendSeconds);
-        loop.amendTarget("E1", targetWatts);
+        if (shouldCancel) {
+            loop.cancelEvent("E1", 0);
+        } else {
+            loop.amendTarget("E1", targetWatts);
+        }
         loop.runUntil(lastSeconds + 1);
         return new Decrease(
                 IntStream.iterate(

@@ -1,7 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.dispatch.Strata;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -182,34 +180,35 @@ class FieldControlTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without a day of history, meters that report 0 W hide shed, and the event far exceeds its target",
-            withExceptions = AssertionError.class)
     void holdsTargetWithDeadMetersAndNoHistory() {
         ClosedLoop loop = startEvent("half-zero");
         loop.runUntil(661);
 
-        assertShedRatios(loop, 360, 660, 0, 1.05);
+        assertShedRatios(loop, 360, 660, 0.93, 1.05);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The live 95% interval omits the meters' delay, so it misses the true shed while that rises",
-            withExceptions = AssertionError.class)
-    void coversTrueShedWithLiveIntervalWhileShedRises() {
-        ClosedLoop loop = startEvent("field");
-        loop.runUntil(241);
+    @ParameterizedTest
+    @CsvSource({"field, true, 0.15", "half-zero, false, 1"})
+    void coversTrueShedWithLiveInterval(String variant, boolean hasHistory, double maximumMarginFraction) {
+        ClosedLoop loop = failMetersAfterConnecting(variant, DEVICE_COUNT);
+        if (hasHistory) {
+            loop.regions.get("north").qualifyMeters();
+        }
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
+        loop.runUntil(541);
 
-        // The report and the truth at 1, 2 and 3 minutes. Three standard errors exceed the 95% interval by half.
-        assertThat(IntStream.of(120, 180, 240).mapToObj(loop::getSample))
-                .allSatisfy(sample -> assertThat(sample.reportedWatts())
-                        .isCloseTo(sample.truth().shedWatts(), within(3 * sample.standardErrorWatts())));
+        assertThat(IntStream.of(120, 180, 240, 540).mapToObj(loop::getSample))
+                .allMatch(ClosedLoop.Sample::isTruthCovered);
+        ClosedLoop.Sample settled = loop.getSample(540);
+        assertThat(settled.getMarginWatts())
+                .isLessThan(maximumMarginFraction * settled.truth().shedWatts());
     }
 
     @ParameterizedTest
     @CsvSource({"half-zero, true", "field, false"})
     void raisesAlarmForDeadMetersWithoutHistory(String variant, boolean isExpected) {
-        var loop = new ClosedLoop(FieldFleet.createVariant(variant, 1), ClosedLoop.ONE_REGION, 3000, 1);
+        ClosedLoop loop = failMetersAfterConnecting(variant, 3000);
         loop.runUntil(60);
         loop.submitEvent(loop.createSpec("E1", 300_000, 60, 3600));
         loop.runUntil(1900);
@@ -224,7 +223,9 @@ class FieldControlTest {
 
     @Test
     void selectsNoThermostatWhenAllReportZero() {
-        ClosedLoop loop = startEvent("all-zero");
+        ClosedLoop loop = failMetersAfterConnecting("all-zero", DEVICE_COUNT);
+        loop.runUntil(60);
+        loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
         loop.runUntil(661);
 
         assertShedRatios(loop, 60, 660, 0, 1.05);
@@ -235,6 +236,8 @@ class FieldControlTest {
     @Test
     void plansSameRoundAfterChangeOfLeaderWhileCommandsSettle() {
         ClosedLoop loop = startEvent("field");
+        // Without history, the margin for dead meters depends on what each node has observed.
+        loop.regions.get("north").qualifyMeters();
         loop.runUntil(100);
         LoopRegion region = loop.regions.get("north");
         RoundEntry expected = region.planner.planRound(getEvent(loop), loop.getNowMillis(), 1);
@@ -306,6 +309,17 @@ class FieldControlTest {
     }
 
     /** Returns a loop whose event began at 60 s. */
+    /** The dead meters of {@code variant} work at first, so that selection takes their thermostats for verified. */
+    private static ClosedLoop failMetersAfterConnecting(String variant, int deviceCount) {
+        var loop = new ClosedLoop(FieldFleet.createVariant(variant, 1), ClosedLoop.ONE_REGION, deviceCount, 1);
+        LoopRegion region = loop.regions.get("north");
+        region.haveMetersFailed = false;
+        loop.runUntil(30);
+        region.commitPresence();
+        region.haveMetersFailed = true;
+        return loop;
+    }
+
     private static ClosedLoop startEvent(String variant) {
         ClosedLoop loop = createLoop(variant);
         loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -42,11 +43,50 @@ final class FieldStudy {
                         100.0 * run.countSelectedDevices() / deviceCount,
                         run.hasSilentError(),
                         run.findAlarms());
+                printCoverage(run, 10, 300);
+                printCoverage(run, 300, FieldHold.PHASE_SECONDS);
                 if (options.contains("trace")) {
                     printTrace(run);
                 }
             }
         }
+    }
+
+    /** Prints how often the live interval, and its sampling part alone, covers the true shed in this part of each phase. */
+    private static void printCoverage(FieldHold run, int fromSeconds, int toSeconds) {
+        List<ClosedLoop.Sample> samples = FieldHold.PHASES.stream()
+                .flatMap(phase -> IntStream.iterate(
+                                fromSeconds,
+                                seconds -> seconds < toSeconds,
+                                seconds -> seconds + ClosedLoop.SAMPLE_SECONDS)
+                        .mapToObj(seconds -> run.loop().getSample(phase.startSeconds() + seconds)))
+                .filter(sample -> !Double.isNaN(sample.reportedWatts()))
+                .toList();
+        System.out.printf(
+                "  seconds=%d-%d covered=%.1f%% margin=%.1f%% sampling_covered=%.1f%% sampling_margin=%.1f%%%n",
+                fromSeconds,
+                toSeconds,
+                averagePercent(samples, sample -> sample.isTruthCovered() ? 1 : 0),
+                averagePercent(
+                        samples,
+                        sample -> sample.getMarginWatts() / sample.truth().shedWatts()),
+                averagePercent(
+                        samples,
+                        sample ->
+                                Math.abs(sample.reportedWatts() - sample.truth().shedWatts())
+                                                <= 1.96 * sample.standardErrorWatts()
+                                        ? 1
+                                        : 0),
+                averagePercent(
+                        samples,
+                        sample -> 1.96
+                                * sample.standardErrorWatts()
+                                / sample.truth().shedWatts()));
+    }
+
+    private static double averagePercent(
+            List<ClosedLoop.Sample> samples, ToDoubleFunction<ClosedLoop.Sample> getFraction) {
+        return 100 * samples.stream().mapToDouble(getFraction).average().orElseThrow();
     }
 
     /** Prints the true and the reported shed at each minute of each phase, as percentages of the target. */

@@ -68,6 +68,11 @@ final class LoopRegion {
     private final RoaringBitmap commandedDevices = new RoaringBitmap();
     private final BitSet zeroMeterDevices = new BitSet();
     private final BitSet disqualifiedDevices = new BitSet();
+    private final BitSet devicesWithHistory = new BitSet();
+
+    /** Whether the fleet's dead meters report 0 W yet. */
+    boolean haveMetersFailed = true;
+
     private final LocalOptOutEntry.Builder optOuts = LocalOptOutEntry.newBuilder();
     private final Map<Long, RoaringBitmap> overridingDevicesBySecond = new HashMap<>();
     private DeviceObservations observations = new DeviceObservations();
@@ -140,14 +145,17 @@ final class LoopRegion {
     /** Excludes the meters that a day of history shows to be faulty. Call at the origin. */
     void qualifyMeters() {
         var history = new LoopHistory(devices, zeroMeterDevices);
-        disqualifiedDevices.or(MeterSurveyor.surveyMeters(state.getRegistry(), history, 1, nowMillis, () -> {})
-                .copyDisqualifiedDevices());
+        var survey = MeterSurveyor.surveyMeters(state.getRegistry(), history, 1, nowMillis, () -> {});
+        disqualifiedDevices.or(survey.copyDisqualifiedDevices());
+        devicesWithHistory.or(survey.copyDevicesWithHistory());
+        observations.setDevicesWithHistory(devicesWithHistory);
         observations.setDisqualifiedDevices(disqualifiedDevices);
     }
 
     /** Discards the planner's caches, as a change of leader does, and after a restart the observations too. */
     void replaceLeader(boolean isRestarted) {
         observations = isRestarted ? new DeviceObservations() : observations;
+        observations.setDevicesWithHistory(devicesWithHistory);
         observations.setDisqualifiedDevices(disqualifiedDevices);
         planner = new RoundPlanner(readObservations(), settings);
     }
@@ -182,6 +190,8 @@ final class LoopRegion {
     }
 
     void runTick() {
+        // A node surveys the meters at its start, with or without history.
+        observations.setDisqualifiedDevices(disqualifiedDevices);
         nowMillis += 1000;
         RoaringBitmap pushed = undeliveredDevices;
         undeliveredDevices = new RoaringBitmap();
@@ -247,7 +257,7 @@ final class LoopRegion {
                     .add(deviceIndex);
         }
         boolean isBattery = state.getRegistry().getDeviceType(deviceIndex) == DeviceType.BATTERY;
-        int powerWatts = zeroMeterDevices.get(deviceIndex)
+        int powerWatts = haveMetersFailed && zeroMeterDevices.get(deviceIndex)
                 ? 0
                 : feedback.getReportedWatts(
                         device,

@@ -187,6 +187,12 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 .count();
     }
 
+    public int countComfortCrossings() {
+        return (int) Arrays.stream(devices)
+                .filter(device -> device.meter.getAppliance().hasCrossedLimitWhileRecovering())
+                .count();
+    }
+
     public void startTimeline() {
         startProgress = getProgress();
         NetworkSettings.Outages settings = definition.network().deviceOutages();
