@@ -21,7 +21,7 @@ the reserve. These seeds were not used to design it. Figures are shares of the n
 | `steady`, 200,000, 32 | 85%, 7 | 106%, 106% | 99.5%, 99.5% | 0.3% |
 
 It removes up to two thirds of the excess, but the lowest shed is lower in five of seven runs, by up to 5.5 points, and the target is still not reached in 6 minutes.
-Too little shed harms the grid more than too much, so it was left out.
+`FieldControlTest.staysAboveNineTenthsOfLoweredTarget` failed with it. Too little shed harms the grid more than too much, so it was left out.
 
 The dip to 78% after a decrease by 98% is 1.2 standard errors of the measured shed (18% of that target), so no controller on these reports can exclude it.
 The status shows that error as its margin, and now also [the releases that are outstanding](bug-live-interval-too-narrow.md).

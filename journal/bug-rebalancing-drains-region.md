@@ -17,3 +17,7 @@ waited would overshoot.
 **Cost.** A region that loses capacity stays near 95% of it, and gives up share in more and smaller steps.
 
 **Test.** `RegionSharesTest.takesShareFromRegionWithoutSpareDevicesOnlyOnce`. Four tests had the proportional split as their expected value, and now have 95% of the capacity.
+
+One of them, `ClosedLoopTest.movesShareAwayFromRegionThatLosesItsDevices`, required a share below 0.45 (in units of its `TARGET_WATTS`) after 65% had opted out.
+That bound asserted the bug: the region's first share is 0.746 and its remaining capacity 0.754, so it had to release 40% of a shed that it could deliver. The
+share is now 0.701, and the test requires 0.68 to 0.72, besides the unchanged 3% on the total shed. The bound of 0.45 holds at 80% of opt-outs.

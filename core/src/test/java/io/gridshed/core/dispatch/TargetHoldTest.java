@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Runs the planner on constant loads that obey at once, so that a count of devices is a shed. */
@@ -61,6 +62,21 @@ class TargetHoldTest {
 
         assertThat(runRounds(3, 200)).containsOnly(170);
         assertThat(region.getEvent("running").selectedDevices()).isEqualTo(first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two scheduled events both count the devices that a third curtails until their begin",
+            withExceptions = AssertionError.class)
+    void showsTheShortfallOfTwoScheduledEventsThatNeedTheSameBusyDevices() {
+        enrollDevices(2000);
+        region.dispatchEvent(region.createSpec("running", 1800, 50));
+        long startMillis = region.nowMillis + 125_000;
+        region.dispatchEvent(region.createSpec("higher", 1200, 80).setStartMillis(startMillis));
+        region.dispatchEvent(region.createSpec("lower", 1200, 70).setStartMillis(startMillis));
+        runRounds(3, 2000);
+
+        assertThat(getLastMeasurement("lower").getShortfallWatts()).isGreaterThanOrEqualTo(400.0 * RATED_WATTS);
     }
 
     @Test

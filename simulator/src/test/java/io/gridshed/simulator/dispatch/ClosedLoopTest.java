@@ -364,7 +364,7 @@ class ClosedLoopTest {
 
         // The region keeps what it can deliver, less its margin.
         assertThat((double) event.getSpec().getTargetWatts())
-                .isLessThan(0.75 * TARGET_WATTS)
+                .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS)
                 .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
         assertThat((double) holdTargetAfterOptOuts(0.8).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
