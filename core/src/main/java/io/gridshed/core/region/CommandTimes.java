@@ -78,6 +78,11 @@ public final class CommandTimes {
                 event.getEventId(), deviceIndex, restore.startMillis, restore.windowMillis));
     }
 
+    /** Returns when a device that {@code release} names returned. In a restore window or a ramp, that is earlier. */
+    public long getReturnMillis(AssignmentChange release, int deviceIndex) {
+        return Math.min(release.timeMillis(), getRestoreMillis(deviceIndex));
+    }
+
     /** Applies the amends after {@code logIndex} that moved a time before it was reached. */
     private long followAmends(long logIndex, long plannedMillis, ToLongFunction<EventSpec> getSpecifiedMillis) {
         long millis = plannedMillis;

@@ -13,6 +13,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -45,7 +47,7 @@ public final class EventParticipants {
             AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT,
             AssignmentCause.ASSIGNMENT_CAUSE_ROUND);
 
-    private record Command(RoaringBitmap devices, String description) {}
+    private record Command(RoaringBitmap devices, IntFunction<String> describeForDevice) {}
 
     private final RegionEvent event;
     private final VerificationParameters parameters;
@@ -97,13 +99,20 @@ public final class EventParticipants {
         separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         List<Command> commands = new ArrayList<>();
+        var times = new CommandTimes(event);
         for (AssignmentChange change : event.changes()) {
-            String position = "@" + Instant.ofEpochMilli(change.timeMillis()) + "#" + change.logIndex();
             String cause = UNDISCLOSED_CAUSES.contains(change.cause())
                     ? "undisclosed"
                     : AssignmentChange.formatCause(change.cause());
-            commands.add(new Command(change.addedDevices(), "curtail" + position));
-            commands.add(new Command(change.releasedDevices(), "release:" + cause + position));
+            String curtailment = formatCommand("curtail", change.timeMillis(), change);
+            String release = formatCommand("release:" + cause, change.timeMillis(), change);
+            commands.add(new Command(change.addedDevices(), _ -> curtailment));
+            commands.add(new Command(change.releasedDevices(), deviceIndex -> {
+                long returnMillis = times.getReturnMillis(change, deviceIndex);
+                return parameters.resolveMethodVersion() < 3 || returnMillis == change.timeMillis()
+                        ? release
+                        : formatCommand("release:" + cause, returnMillis, change);
+            }));
         }
         commandsByPage = DevicePages.indexByPage(commands, Command::devices);
         strataByPage = DevicePages.indexByPage(
@@ -156,12 +165,10 @@ public final class EventParticipants {
         String[] histories = new String[PAGE_SIZE];
         Arrays.fill(histories, "");
         for (Command command : commandsByPage.get(firstIndex)) {
-            forEachSlot(
-                    command.devices,
-                    firstIndex,
-                    slot -> histories[slot] = histories[slot].isEmpty()
-                            ? command.description
-                            : histories[slot] + " " + command.description);
+            forEachSlot(command.devices, firstIndex, slot -> {
+                String description = command.describeForDevice.apply(firstIndex + slot);
+                histories[slot] = histories[slot].isEmpty() ? description : histories[slot] + " " + description;
+            });
         }
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
@@ -236,6 +243,10 @@ public final class EventParticipants {
                 })
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();
+    }
+
+    private static String formatCommand(String name, long timeMillis, AssignmentChange change) {
+        return name + "@" + Instant.ofEpochMilli(timeMillis) + "#" + change.logIndex();
     }
 
     private static List<IntervalRange> mergeRanges(List<IntervalRange> excluded, Iterable<IntervalRange> added) {

@@ -54,6 +54,15 @@ class ResultParticipantsTest {
     }
 
     @Test
+    void datesTheReleaseAtTheEndByTheDevicesOwnReturn() {
+        startEvent(createTimedSpec("A", 0, 5).setRestoreWindowMillis(300_000));
+        Instant restoreTime = Instant.ofEpochMilli(region.state.getShadows().getCurtailmentEndMillis(0));
+
+        assertThat(restoreTime).isBefore(Instant.ofEpochMilli(toMillis(10)));
+        assertThat(getParticipant("A").commands()).contains("release:event_end@" + restoreTime + "#");
+    }
+
+    @Test
     void creditsNoIntervalAfterAMove() {
         startEvent(createTimedSpec("A", 0, 10));
         region.advanceTo(toMillis(4) + 1);
