@@ -127,7 +127,7 @@ public record DeviceDetails(
         ACTIVE,
         RESTORE_WINDOW,
         CANCEL_RAMP,
-        /** The device last reported that it was curtailed, and has not confirmed its release. */
+        /** The device may hold an earlier curtailment: it has not confirmed its release, or a command that ends sooner. */
         RELEASE_UNCONFIRMED
     }
 

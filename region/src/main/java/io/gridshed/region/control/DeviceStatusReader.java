@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Describes one device from committed state and observations. */
-final class DeviceStatusReader {
+public final class DeviceStatusReader {
     /** The part of a lease that is left at least when its renewal is due. */
     private static final long MIN_REMAINING_LEASE_MILLIS =
             ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
@@ -34,12 +34,12 @@ final class DeviceStatusReader {
     private final RegionStateMachine state;
     private final RegionObservations observations;
 
-    DeviceStatusReader(RegionStateMachine state, RegionObservations observations) {
+    public DeviceStatusReader(RegionStateMachine state, RegionObservations observations) {
         this.state = state;
         this.observations = observations;
     }
 
-    Optional<RegionDeviceStatus> findDeviceStatus(String deviceId, long nowMillis) {
+    public Optional<RegionDeviceStatus> findDeviceStatus(String deviceId, long nowMillis) {
         DeviceRegistry registry = state.getRegistry();
         int deviceIndex = registry.findDeviceIndex(deviceId);
         if (deviceIndex == DeviceIdTable.NOT_FOUND) {
@@ -104,7 +104,7 @@ final class DeviceStatusReader {
         if (change.addedDevices().contains(deviceIndex)) {
             return times.getBeginMillis(change);
         }
-        return Math.min(change.timeMillis(), times.getRestoreMillis(deviceIndex));
+        return times.getReturnMillis(change, deviceIndex);
     }
 
     private boolean hasConfirmedCommand(int deviceIndex, DeviceObservation observation) {
@@ -140,6 +140,12 @@ final class DeviceStatusReader {
                     .setAction(describeAction(desired.action()))
                     .setPhase(getPhase(desired, event, nowMillis))
                     .setEndMillis(state.getShadows().getCurtailmentEndMillis(deviceIndex));
+            if (!hasConfirmedCommand(deviceIndex, observation)) {
+                // The device may still hold the longer lease of a displaced event, or of an earlier revision.
+                return findUnconfirmedRelease(
+                                deviceIndex, observation.getConfirmedIndex(), commands, curtailment.getEndMillis())
+                        .or(() -> Optional.of(curtailment.build()));
+            }
         } else if (!hasConfirmedCommand(deviceIndex, observation)) {
             return findUnconfirmedRelease(deviceIndex, observation.getConfirmedIndex(), commands, nowMillis);
         } else if (desired.action() instanceof Action.Release release && !hasReportedRelease(observation)) {
@@ -160,19 +166,21 @@ final class DeviceStatusReader {
     }
 
     /**
-     * Returns the longest lease that the device may hold. Only a confirmation rules one out: the observations are lost in
-     * a restart, and a device may apply a command whose confirmation never arrives.
+     * Returns the longest lease of a replaced state that the device may hold, if it ends after {@code afterMillis}. Only a
+     * confirmation rules one out: the observations are lost in a restart, and a device may apply a command whose
+     * confirmation never arrives.
      */
     private Optional<DeviceCurtailment> findUnconfirmedRelease(
-            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long nowMillis) {
+            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long afterMillis) {
         DeviceCurtailment.Builder longest = DeviceCurtailment.newBuilder()
                 .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
                 .setAction(EARLIER_ACTION);
         for (int index = 0; index < commands.size(); index++) {
             DeviceCommand command = commands.get(index);
-            long releaseIndex =
-                    index + 1 < commands.size() ? commands.get(index + 1).getIndex() : Long.MAX_VALUE;
-            if (command.getIsCurtailment() && confirmedIndex < releaseIndex) {
+            long releaseIndex = index + 1 < commands.size()
+                    ? commands.get(index + 1).getIndex()
+                    : state.getShadows().getCommandIndex(deviceIndex);
+            if (command.getIsCurtailment() && Math.max(confirmedIndex, command.getIndex()) < releaseIndex) {
                 RegionEvent event = state.findEvent(command.getEventId()).orElseThrow();
                 long endMillis =
                         computeLatestEndMillis(event, deviceIndex, command.getIndex(), releaseIndex, confirmedIndex);
@@ -181,7 +189,7 @@ final class DeviceStatusReader {
                 }
             }
         }
-        return longest.getEndMillis() > nowMillis ? Optional.of(longest.build()) : Optional.empty();
+        return longest.getEndMillis() > afterMillis ? Optional.of(longest.build()) : Optional.empty();
     }
 
     /** Bounds the end of each state of one assignment, from the one that the device has confirmed on. */

@@ -179,6 +179,46 @@ class DeviceStatusReaderTest {
     }
 
     @Test
+    void reportsTheLeaseOfADeviceThatMissedAnEarlierEndWhichIsStillAhead() {
+        advanceTo(START.plusSeconds(60));
+        confirmState(true);
+        Instant expiry = getLiveState().expiresAt();
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setRevision(2)
+                        .setEndMillis(now.plusSeconds(10).toEpochMilli())
+                        .setRestoreWindowMillis(0)));
+
+        assertThat(getCurtailment().until()).isEqualTo(expiry);
+        confirmState(true);
+        assertThat(getCurtailment().until()).isEqualTo(now.plusSeconds(10));
+    }
+
+    @Test
+    void reportsTheEarlierLeaseUntilTheDeviceConfirmsAShorterEvent() {
+        advanceTo(START.plusSeconds(60));
+        confirmState(true);
+        Instant expiry = getLiveState().expiresAt();
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setEventId("emergency")
+                        .setPriority(95)
+                        .setEndMillis(now.plusSeconds(10).toEpochMilli())
+                        .setRestoreWindowMillis(0)));
+        control.applyEntry(control.createEntry().setRound(ControlMessages.createFirstRound("emergency", 0)));
+
+        assertThat(getLiveState().eventId()).isEqualTo("emergency");
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns("peak", Curtailment::eventId)
+                .returns(expiry, Curtailment::until);
+        confirmState(true);
+        assertThat(getCurtailment())
+                .returns("emergency", Curtailment::eventId)
+                .returns(now.plusSeconds(10), Curtailment::until);
+    }
+
+    @Test
     void withdrawsTheConfirmationOfADeviceWhoseLeaseExpiredWhileItWasOffline() {
         advanceTo(START);
         confirmState(true);

@@ -41,6 +41,8 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     private final ByteWriter commandBuffer = new ByteWriter(PayloadWriter.MAX_DESIRED_STATE_LENGTH);
     private DesiredState appliedState = DesiredState.createIdle(SequenceNumber.ZERO);
     private boolean isAppliedFromToken;
+    private boolean hasChangedLocally;
+    private boolean wasCurtailedAtLastCommand;
     private @Nullable DesiredState runningCurtailment;
     private long energyMillijoules;
     private long meteredMillis;
@@ -69,6 +71,15 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
                 isAppliedFromToken ? ReleaseToken.fromState(state).toState() : state);
     }
 
+    /** Returns whether the device is opted out, or has rebooted or opted out since it applied its state. */
+    final boolean hasChangedLocally() {
+        return hasChangedLocally || loadState().isOptedOut();
+    }
+
+    final boolean wasCurtailedAtLastCommand() {
+        return wasCurtailedAtLastCommand;
+    }
+
     final boolean hasReadingBefore(long timeMillis) {
         return !unacknowledgedReadings.headMap(timeMillis).isEmpty();
     }
@@ -87,6 +98,14 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
     }
 
     private void appendRow(DeviceLogKind kind, @Nullable LoggedCommand command, long requestSentMicros) {
+        if (kind == DeviceLogKind.APPLIED) {
+            hasChangedLocally = false;
+            wasCurtailedAtLastCommand = isCurtailed();
+        } else if (kind == DeviceLogKind.REBOOTED
+                || kind == DeviceLogKind.OPTED_OUT
+                || kind == DeviceLogKind.OPTED_IN) {
+            hasChangedLocally = true;
+        }
         context.history()
                 .appendRow(
                         HistoryTables.DEVICE_LOG,

@@ -109,6 +109,7 @@ public final class Simulation {
         homeFaults.startFaults();
         serverFaults.startFaults();
         new ObservationChecker(context, cluster, homes).startChecks();
+        new DeviceStatusChecker(context, cluster, homes).startChecks();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");
