@@ -1,8 +1,7 @@
 /** @file Polls the regions' health and the unfinished events, whichever page is open. */
 
 import { encodePath } from "../core/api.js";
-import { LIVE_INTERVAL_MILLIS, Resource, SLOW_INTERVAL_MILLIS } from "../core/resource.js";
-import { hasUnconfirmedReleases, mayHaveLeases } from "./event-schedule.js";
+import { LIVE_INTERVAL_MILLIS, Resource } from "../core/resource.js";
 import { isDispatching, RoundHistory } from "./round-history.js";
 
 /** @import { ApiClient } from "../core/api.js" */
@@ -28,9 +27,6 @@ export class Monitor {
   #resources = new Map();
   /** @type {Api.ClusterHealth | undefined} */
   #previousHealth;
-  /** @type {Set<string>} the cancelled events whose releases have been examined */
-  #examinedEventIds = new Set();
-  #cancelledEvents;
 
   /**
    * @param {ApiClient} api
@@ -45,20 +41,14 @@ export class Monitor {
     this.health = new Resource((previous) => this.#fetchHealth(previous), LIVE_INTERVAL_MILLIS, onChange);
     /** @type {Resource<Api.EventSummary[]>} */
     this.unfinishedEvents = new Resource(() => this.#fetchUnfinishedEvents(), LIVE_INTERVAL_MILLIS, onChange);
-    this.#cancelledEvents = new Resource(() => this.#watchUnconfirmedCancels(), SLOW_INTERVAL_MILLIS, onChange);
   }
 
   /** @param {boolean} isForced */
   refreshState(isForced) {
     this.health.refreshValue(isForced);
     this.unfinishedEvents.refreshValue(isForced);
-    this.#cancelledEvents.refreshValue();
     for (const [eventId, { resource, listedMillis }] of this.#events) {
-      if (
-        !this.isStale() &&
-        !this.#isReleasing(resource) &&
-        this.#getNowMillis() - listedMillis > FINISHED_EVENT_DELAY_MILLIS
-      ) {
+      if (!this.isStale() && this.#getNowMillis() - listedMillis > FINISHED_EVENT_DELAY_MILLIS) {
         this.#events.delete(eventId);
       } else {
         resource.refreshValue(isForced);
@@ -141,31 +131,10 @@ export class Monitor {
     return page.items;
   }
 
-  /** Returns whether a device that has not confirmed a cancel may still be curtailed. */
+  /** Returns whether an event is past its hard end, and a device that has not confirmed its release may be curtailed. */
   hasUnconfirmedReleases() {
-    return this.listLiveEvents().some((resource) => this.#isReleasing(resource));
-  }
-
-  /** @param {Resource<LiveEvent>} resource */
-  #isReleasing({ value }) {
-    return value !== undefined && hasUnconfirmedReleases(value.status, this.#getNowMillis());
-  }
-
-  /** Finds the events that were cancelled before this tab saw them. The list of unfinished events omits them. */
-  async #watchUnconfirmedCancels() {
-    /** @type {Api.EventSummaryPage} */
-    const page = await this.#api.readJson("v1/events?limit=100");
-    for (const { event_id: eventId } of page.items.filter((event) => mayHaveLeases(event, this.#getNowMillis()))) {
-      if (!this.#events.has(eventId) && !this.#examinedEventIds.has(eventId)) {
-        const resource = this.getEvent(eventId);
-        const { status } = await resource.fetchCurrentValue();
-        if (this.#isReleasing(resource)) {
-          this.#watchEvents([eventId]);
-        } else if (status.unreachable_regions.length === 0) {
-          this.#examinedEventIds.add(eventId);
-        }
-      }
-    }
+    const listedMillis = this.#getNowMillis() - this.unfinishedEvents.getAgeMillis();
+    return this.unfinishedEvents.value?.some((event) => Date.parse(event.hard_end) <= listedMillis) === true;
   }
 
   /** @param {string[]} eventIds */

@@ -110,7 +110,8 @@ public final class CenterRoutes {
                         CancelRequest.class,
                         (request, body) -> events.cancelAllEvents(Caller.fromRequest(request), body)),
                 Route.defineRoute("GET", "/v1/events", Permission.READ_EVENTS, "List events, newest first")
-                        .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
+                        .addQueryParameter(
+                                "unfinished_only", "If true, leave out events that can no longer curtail any device.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> events.listEvents(

@@ -24,6 +24,7 @@ import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.server.region.proto.RoundDevices;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Previews, creates, amends, cancels and reads events. */
@@ -43,6 +45,7 @@ public final class EventService {
     private final RequestRunner runner;
     private final EventQuoter quoter;
     private final EventStatusCache statusCache;
+    private final UnfinishedEventFilter unfinishedEvents;
     private final long roundIntervalMillis;
 
     public EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
@@ -57,6 +60,7 @@ public final class EventService {
                         .roundInterval()
                         .toMillis());
         statusCache = new EventStatusCache(replica.getTimeSource());
+        unfinishedEvents = new UnfinishedEventFilter(replica.getWaiter(), this::fetchIsFinished);
     }
 
     public EventPreview previewEvent(EventRequest request) {
@@ -147,10 +151,13 @@ public final class EventService {
     /** Lists the events, newest first. */
     public Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         long beforeNumber = page.getNumericCursor(Long.MAX_VALUE);
+        List<EventRecord> events =
+                replica.readCurrentState(state -> state.getEvents().listEvents());
+        if (isUnfinishedOnly) {
+            events = unfinishedEvents.filterEvents(events, replica.getEpochMillis());
+        }
         return Page.collectPage(
-                replica.readCurrentState(state -> state.getEvents().listEvents()).reversed().stream()
-                        .filter(event -> event.getEventNumber() < beforeNumber)
-                        .filter(event -> !isUnfinishedOnly || EventViews.isUnfinished(event, replica.getEpochMillis())),
+                events.reversed().stream().filter(event -> event.getEventNumber() < beforeNumber),
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
                 event -> EventViews.summarizeEvent(event, replica.getEpochMillis()));
@@ -169,6 +176,14 @@ public final class EventService {
             }
         }
         writer.close();
+    }
+
+    /** Fails for a region that has lost the event in a rebuild, and so cannot rule out its leases. */
+    private CompletableFuture<Boolean> fetchIsFinished(String region, String eventId) {
+        return links.getLink(region)
+                .fetchEventStatus(eventId, Integer.MAX_VALUE)
+                .thenApply(status ->
+                        status.getPhase() == EventPhase.EVENT_PHASE_FINISHED && !status.getHasUnconfirmedLeases());
     }
 
     /** A replay returns the first decision, which alone would suggest that the event is running. */

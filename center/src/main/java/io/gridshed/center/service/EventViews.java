@@ -11,6 +11,7 @@ import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
@@ -101,6 +102,13 @@ final class EventViews {
     /** Includes an event whose devices are still returning over the ramp of any cancel, or whose cancel is pending. */
     static boolean isUnfinished(EventRecord event, long nowMillis) {
         return nowMillis < EventTable.getHardEndMillis(event);
+    }
+
+    /** Returns whether a device that missed a cancel or an amend of {@code event} can hold a lease after the hard end. */
+    static boolean mayHaveLeases(EventRecord event, long nowMillis) {
+        boolean wasChanged = event.getRevision() > 1
+                || event.getSharesMap().values().stream().anyMatch(Share::getIsCancelledLocally);
+        return wasChanged && nowMillis < EventTable.getHardEndMillis(event) + RegionEvent.MAX_LEASE_MILLIS;
     }
 
     static EventState getState(EventRecord event, long nowMillis) {

@@ -21,6 +21,26 @@ class EventViewsTest {
         assertThat(EventViews.getState(event, 700_000)).isEqualTo(EventState.ENDED);
     }
 
+    /** The console says "End pending" only until the hard end. */
+    @Test
+    void reportsTheHardEndOfARegionThatHasNotReceivedAnEarlierEnd() {
+        EventRecord event = EventRecord.newBuilder()
+                .setRevision(2)
+                .setEndMillis(60_000)
+                .putShares(
+                        "north",
+                        Share.newBuilder()
+                                .setRevision(2)
+                                .setDeliveredRevision(1)
+                                .setAppliedRevision(1)
+                                .setHardEndMillis(3_600_000)
+                                .build())
+                .build();
+
+        assertThat(EventViews.summarizeEvent(event, 120_000).hardEnd().toEpochMilli())
+                .isEqualTo(3_600_000);
+    }
+
     @Test
     void listsAnEventAsUnfinishedUntilTheEndOfALocalCancelsRamp() {
         EventRecord event = EventRecord.newBuilder()

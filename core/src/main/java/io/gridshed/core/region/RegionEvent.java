@@ -34,6 +34,10 @@ public record RegionEvent(
         RoaringBitmap assignedDevices,
         RoaringBitmap selectedDevices) {
 
+    /** The longest time for which a device stays curtailed after the last command that it received. */
+    public static final long MAX_LEASE_MILLIS =
+            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
+
     /** Returns an event that has had no round. */
     public static RegionEvent createEvent(EventRevision revision) {
         return new RegionEvent(
@@ -105,6 +109,21 @@ public record RegionEvent(
                 .filter(revision -> revision.spec().getIsCancelled())
                 .mapToLong(revision -> revision.timeMillis() + revision.spec().getCancelRampMillis())
                 .reduce(computeScheduledHardEndMillis(getSpec()), Math::min);
+    }
+
+    /** Returns when every lease of a finished event has expired, also on a device that missed all later commands. */
+    public long getLatestLeaseEndMillis() {
+        if (changes.isEmpty()) {
+            return 0;
+        }
+        // The end and a cancel release devices by a change, so no lease began later.
+        long leaseEndMillis = changes.getLast().timeMillis() + MAX_LEASE_MILLIS;
+        return Math.min(
+                leaseEndMillis,
+                revisions.stream()
+                        .mapToLong(revision -> computeScheduledHardEndMillis(revision.spec()))
+                        .max()
+                        .orElseThrow());
     }
 
     public boolean isCancelledLocally() {

@@ -26,7 +26,6 @@ import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.LocalAction;
@@ -181,8 +180,7 @@ public final class LocalOperations {
         int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
         return Page.collectPage(
                 Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1)
-                        .filter(index ->
-                                !isUnfinishedOnly || events.get(index).getPhase() != EventPhase.EVENT_PHASE_FINISHED),
+                        .filter(index -> !isUnfinishedOnly || statusReader.isUnfinished(events.get(index))),
                 page.limit(),
                 String::valueOf,
                 index -> summarizeEvent(events.get(index)));

@@ -73,7 +73,8 @@ final class LocalRoutes {
                                         createAction(request), request.getPathParameter("exemption_id"))),
                 Route.defineRoute(
                                 "GET", "/v1/events", Permission.READ_EVENTS, "List this region's events, newest first")
-                        .addQueryParameter("unfinished_only", "If true, leave out events past their hard end.")
+                        .addQueryParameter(
+                                "unfinished_only", "If true, leave out events that can no longer curtail any device.")
                         .respondWithPage(
                                 EventSummary.class,
                                 request -> operations.listEvents(

@@ -5,6 +5,7 @@ import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.server.region.proto.RegionDeviceStatus;
 import io.gridshed.server.region.proto.RegionEventStatus;
@@ -121,6 +122,7 @@ public final class StatusReader {
                 .setOptedOutCount(figures.optedOutCount())
                 .setUnconfirmedReleaseCount(counts.getUnconfirmedReleaseCount())
                 .setUnobservedCount(counts.getUncoveredCount())
+                .setHasUnconfirmedLeases(mayHaveLeases(event) && counts.getUnconfirmedReleaseCount() > 0)
                 .setRegionTimeMillis(control.getRegionTimeMillis());
         if (!event.rounds().isEmpty()) {
             status.setLastRound(describeRound(event.rounds().getLast()));
@@ -129,6 +131,17 @@ public final class StatusReader {
                 .skip(Integer.toUnsignedLong(afterRoundNumber))
                 .forEach(round -> status.addRounds(describeRound(round)));
         return status.build();
+    }
+
+    /** Returns whether {@code event} may still curtail a device. */
+    boolean isUnfinished(RegionEvent event) {
+        return event.getPhase() != EventPhase.EVENT_PHASE_FINISHED
+                || (mayHaveLeases(event)
+                        && eventCounts.getFigures(event).counts().getUnconfirmedReleaseCount() > 0);
+    }
+
+    private boolean mayHaveLeases(RegionEvent finishedEvent) {
+        return control.getRegionTimeMillis() < finishedEvent.getLatestLeaseEndMillis();
     }
 
     Optional<RegionDeviceStatus> findDeviceStatus(String deviceId) {
