@@ -28,6 +28,13 @@ for (const [message, expected] of /** @type {const} */ ([
   ],
   ["target_mw=9000.000 is too high. To proceed, send a new request.", "The target of 9,000 MW is too high."],
   ["No enrolled device has scope.feeders=[f1, f2]", "No enrolled device has feeders f1, f2"],
+  [
+    "target_mw=9.000 is more than 2.0 times the capacity of 1.500 MW.",
+    "The target of 9 MW is more than 2.0 times the capacity at the start, 1.500 MW.",
+  ],
+  ["region=north has no device_id=a_b", "Region north has no device ID a_b"],
+  ["Unknown event_id: peak", "Unknown event ID peak"],
+  ["event_id=peak has no round_number=7", "Event ID peak has no round number 7"],
 ])) {
   test(`rewrites '${message}' for a form`, () => {
     assert.equal(localizeMessage(message, new TimeZone("America/Chicago")), expected);

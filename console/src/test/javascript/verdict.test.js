@@ -102,3 +102,10 @@ test("reports no curtailed device for an event that is cancelled a day ahead", (
   assert.equal(assessEvent(ramp, false, dayBeforeMillis).headline, "Cancelled");
   assert.match(assessEvent(pending, false, dayBeforeMillis).detail, /^Unless the cancel reaches south/);
 });
+
+test("reports no confirmed release for a region that has lost the event", () => {
+  const liveEvent = createLiveEvent({ regions: [createRegion("north", { assigned_count: 0 })] }, "ended");
+  const { detail } = assessEvent(liveEvent, false, Date.parse(liveEvent.status.event.hard_end));
+
+  assert.equal(detail, "No record of it in south.");
+});

@@ -24,17 +24,24 @@ const FIELD_LABELS = new Map([
  * No message names a value in seconds, because the forms' controls have the API's limits in minutes.
  *
  * @param {string} message
- * @param {TimeZone} timeZone
+ * @param {TimeZone} [timeZone] without it, times stay in UTC
  */
 export function localizeMessage(message, timeZone) {
-  return message
-    .replace(/ (To proceed, send|Repeat the request with) .*/, "")
-    .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
-      Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
-    )
-    .replace(/\btarget_mw=(\d+(\.\d+)?(E\d+)?)/g, (_, value) => `the target of ${formatTarget(Number(value))}`)
-    .replace(/\b([a-z_.]+)(?:=|: (?=\[))(?:\[(.*?)\])?/g, (match, field, list = "") =>
-      FIELD_LABELS.has(field) ? `${FIELD_LABELS.get(field)} ${list}` : match,
-    )
-    .replace(/(?<=^|\. )[a-z]/g, (letter) => letter.toUpperCase());
+  return (
+    message
+      .replace(/ (To proceed, send|Repeat the request with) .*/, "")
+      .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
+        !timeZone || Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
+      )
+      // A preview shows the capacity for the whole event, and the guard compares with another figure.
+      .replace(/ times the capacity of /, " times the capacity at the start, ")
+      .replace(/\btarget_mw=(\d+(\.\d+)?(E\d+)?)/g, (_, value) => `the target of ${formatTarget(Number(value))}`)
+      .replace(/\b([a-z_.]+)(?:=|: (?=\[))(?:\[(.*?)\])?/g, (match, field, list = "") =>
+        FIELD_LABELS.has(field) ? `${FIELD_LABELS.get(field)} ${list}` : match,
+      )
+      .replace(/(?<=^| )([a-z]+(?:_[a-z]+)*)(?:=(?:\[(.*?)\])?|(?<=_id): )/g, (_, field, list = "") => {
+        return `${field.replace(/_id(s?)$/, " ID$1").replaceAll("_", " ")} ${list}`;
+      })
+      .replace(/(?<=^|\. )[a-z]/g, (letter) => letter.toUpperCase())
+  );
 }

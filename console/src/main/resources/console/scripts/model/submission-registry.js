@@ -7,18 +7,21 @@ import { Submission } from "./submission.js";
 
 /** @typedef {{ intent: string, key: string, request: ApiRequest, subject: string, sentMillis: number }} StoredSubmission */
 
-const STORAGE_KEY = "gridshed.outstanding-requests";
+const STORAGE_KEY_PREFIX = "gridshed.outstanding-requests.";
 
 export class SubmissionRegistry {
   /** @type {Map<string, { submission: Submission, isPersistent: boolean }>} by intent; no dialog has their outcome */
   #unanswered = new Map();
   /** @type {Set<Submission>} */
   #followed = new Set();
+  #storageKey;
 
   /** @param {Context} context */
   constructor(context) {
+    // An idempotency key belongs to its principal, and the node refuses it from any other.
+    this.#storageKey = STORAGE_KEY_PREFIX + context.session.principal.name;
     /** @type {StoredSubmission[]} */
-    const stored = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]");
+    const stored = JSON.parse(sessionStorage.getItem(this.#storageKey) ?? "[]");
     for (const { intent, key, request, subject, sentMillis } of stored) {
       const submission = new Submission(context, request, subject, context.timeZone, { key, sentMillis });
       this.#unanswered.set(intent, { submission, isPersistent: true });
@@ -75,6 +78,6 @@ export class SubmissionRegistry {
         const { key, request, subject, sentMillis } = submission;
         return { intent, key, request, subject, sentMillis };
       });
-    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(stored));
+    sessionStorage.setItem(this.#storageKey, JSON.stringify(stored));
   }
 }

@@ -229,6 +229,12 @@ function assessFinishedEvent(status) {
       detail: `No answer from ${status.unreachable_regions.join(", ")}.`,
     };
   }
+  const lostRegions = Object.keys(status.event.shares_mw).filter((name) =>
+    status.regions.every(({ region }) => region !== name),
+  );
+  if (lostRegions.length > 0) {
+    return { tone: "warning", headline, isFinished: true, detail: `No record of it in ${lostRegions.join(", ")}.` };
+  }
   const openCount = sumValues(status.regions, (region) => region.assigned_count + region.unconfirmed_release_count);
   return {
     tone: "neutral",

@@ -75,7 +75,10 @@ function renderRegions(context, status) {
     [
       "State",
       ({ name, shareMw, live }) => [
-        !live && (shareMw === undefined ? renderBadge("warning", "Left out") : renderBadge("critical", "Cut off")),
+        !live &&
+          (shareMw === undefined
+            ? renderBadge("warning", "Left out")
+            : renderBadge("critical", status.unreachable_regions.includes(name) ? "Cut off" : "No record")),
         live?.is_cancelled_locally || status.event.locally_cancelled_regions.includes(name)
           ? renderBadge("warning", "Cancelled locally")
           : live && renderRegionState(context, status.event, live),

@@ -1,5 +1,6 @@
 /** @file The banners for stale data and for regions that are cut off or behind. They cannot be dismissed. */
 
+import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatDuration, formatNames } from "../core/format.js";
 import { renderButton } from "./components.js";
@@ -89,7 +90,7 @@ function renderStaleAlert(context) {
   return renderAlert(
     "critical",
     `No current data from ${session.node_id}`,
-    `${resource.error?.message ?? "The node has not answered."} What you see may be out of date.`,
+    `${localizeMessage(resource.error?.message ?? "The node has not answered.", context.timeZone)} What you see may be out of date.`,
     resource.value && `Last update ${formatDuration(resource.getAgeMillis())} ago`,
     renderFallbackLinks(context),
   );

@@ -1,5 +1,6 @@
 /** @file The building blocks of pages: panels, tables, figures and badges. */
 
+import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
 import { formatDuration, UNKNOWN } from "../core/format.js";
 import { createAddress } from "../core/navigation.js";
@@ -135,14 +136,14 @@ export function renderHash(hash) {
  */
 export function renderResource(resource, renderValue) {
   const { value, error } = resource;
+  const errorText = localizeMessage(error?.message ?? "");
   if (value === undefined) {
-    return error ? renderCallout("critical", error.message) : renderNote("Loading…");
+    return error ? renderCallout("critical", errorText) : renderNote("Loading…");
   }
   const isStale = resource.isStale();
   return html.div(
     { class: "resource" },
-    isStale &&
-      html.p({ class: "stale-note" }, `Stale: ${formatDuration(resource.getAgeMillis())} old. ${error?.message ?? ""}`),
+    isStale && html.p({ class: "stale-note" }, `Stale: ${formatDuration(resource.getAgeMillis())} old. ${errorText}`),
     html.div({ class: isStale ? "stack stale" : "stack" }, renderValue(value)),
   );
 }

@@ -1,5 +1,6 @@
 /** @file A button that saves a file of the API. */
 
+import { localizeMessage } from "../core/api-messages.js";
 import { downloadFile } from "../core/navigation.js";
 import { renderButton } from "./components.js";
 
@@ -27,7 +28,8 @@ export function renderExportButton(context, label, fileName, fetchFile, style) {
     try {
       downloadFile(fileName, [await fetchFile(reportProgress)]);
     } catch (error) {
-      context.showNotice("critical", `Cannot download ${fileName}: ${/** @type {Error} */ (error).message}`);
+      const reason = localizeMessage(/** @type {Error} */ (error).message, context.timeZone);
+      context.showNotice("critical", `Cannot download ${fileName}: ${reason}`);
     }
     progressLabels.delete(fileName);
     context.renderConsole();

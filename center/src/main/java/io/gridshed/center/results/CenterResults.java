@@ -4,15 +4,19 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestAuditor;
+import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.http.Problem;
+import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
+import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
@@ -30,11 +34,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The result subsystem of one center node. */
 public final class CenterResults implements AutoCloseable {
 
+    private static final String REQUEST_ACTION = "request_results";
     private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(2);
 
     private final EventVersions versions;
@@ -137,15 +144,41 @@ public final class CenterResults implements AutoCloseable {
     private ResultVersion requestVersion(Request request) throws IOException {
         String eventId = request.getPathParameter("event_id");
         ResultRequest body = request.readJson(ResultRequest.class);
-        audit.recordRequest(Caller.fromRequest(request), "request_results", List.of(eventId, body));
-        return collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal()));
+        return runAuditedRequest(
+                request,
+                List.of(eventId, body),
+                () -> collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal())));
     }
 
     private void auditRegionalRequest(Request request, ResultRequest body) {
         audit.recordRequest(
                 Caller.fromRequest(request),
-                "request_results",
+                REQUEST_ACTION,
                 List.of(request.getPathParameter("event_id"), body, request.getPathParameter("region")));
+    }
+
+    /** The request is recorded before any region publishes, so a refusal, which is known later, has its own entry. */
+    private ResultVersion runAuditedRequest(Request request, Object arguments, Supplier<ResultVersion> requestVersion) {
+        Caller caller = Caller.fromRequest(request);
+        audit.recordRequest(caller, REQUEST_ACTION, arguments);
+        try {
+            return requestVersion.get();
+        } catch (ProblemException e) {
+            Problem problem = e.getProblem();
+            if (problem.hasType(ProblemType.REFUSED) || problem.hasType(ProblemType.NOT_FOUND)) {
+                try {
+                    var _ = audit.recordRequest(
+                            new Caller(caller.principal(), caller.requestId() + "/refusal", caller.tokenId()),
+                            REQUEST_ACTION,
+                            arguments,
+                            () -> Optional.of(
+                                    RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, problem.detail())));
+                } catch (ProblemException recordedRefusal) {
+                    e.addSuppressed(recordedRefusal);
+                }
+            }
+            throw e;
+        }
     }
 
     private ResultResponses.View computeView(Request request) {

@@ -109,6 +109,14 @@ final class EventText {
         status.unreachableRegions()
                 .forEach(region ->
                         table.addRow(region, "unconfirmed", event.sharesMw().get(region)));
+        event.sharesMw().forEach((region, shareMw) -> {
+            boolean hasAnswered = !status.unreachableRegions().contains(region);
+            if (hasAnswered
+                    && status.regions().stream()
+                            .noneMatch(known -> known.region().equals(region))) {
+                table.addRow(region, "no record", shareMw);
+            }
+        });
         table.printTable(out, times);
         status.regions().stream()
                 .filter(region -> region.unobservedCount() > 0)

@@ -35,7 +35,7 @@ public final class LocalTimes {
     private final Collection<String> regions;
 
     /** @param fetchSession called only once a time zone or the date is needed */
-    LocalTimes(Supplier<Session> fetchSession) {
+    public LocalTimes(Supplier<Session> fetchSession) {
         this(Suppliers.memoize(fetchSession::get), List.of());
     }
 

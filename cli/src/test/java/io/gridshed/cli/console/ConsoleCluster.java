@@ -13,6 +13,7 @@ import io.gridshed.cli.deployment.ServerNetwork;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.cluster.ClusterInitializer;
@@ -23,6 +24,8 @@ import io.gridshed.simulator.fleet.FleetOptions;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.SimulatedFleet;
 import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.step.DeviceSelector;
+import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.Scenario;
@@ -43,7 +46,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Three server processes behind proxies that can cut a region off, with simulated devices in this process. */
+/** Server processes, one per region, behind proxies that can cut a region off, with simulated devices in this process. */
 final class ConsoleCluster implements Closeable {
     static final Duration TIMEOUT = Duration.ofSeconds(90);
     static final ZoneId TIME_ZONE = ZoneId.of("America/Chicago");
@@ -67,9 +70,14 @@ final class ConsoleCluster implements Closeable {
         population = new Population(scenario.getFleetDefinition());
     }
 
-    void startServers() throws IOException {
+    void startServers(int centerNodeCount) throws IOException {
         var layout = new ClusterLayout(
-                scenario.getRegions(), TIME_ZONE, 1, 1, 0, scenario.telemetry().intervalSeconds());
+                scenario.getRegions(),
+                TIME_ZONE,
+                centerNodeCount,
+                1,
+                0,
+                scenario.telemetry().intervalSeconds());
         ClusterConfig config = ServerNetwork.assignHostNames(
                 ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts()));
         ClusterInitializer.initializeCluster(directory, config);
@@ -124,7 +132,25 @@ final class ConsoleCluster implements Closeable {
     }
 
     String getConsoleUrl(String site) {
-        return servers.getConfig().getNode(site + "-1").getOperatorUri() + "/";
+        return getNodeUrl(site + "-1");
+    }
+
+    String getNodeUrl(String nodeId) {
+        return servers.getConfig().getNode(nodeId).getOperatorUri() + "/";
+    }
+
+    void killNode(String nodeId) {
+        servers.cutPower(List.of(nodeId));
+    }
+
+    /** Drops the traffic of the devices that {@code eventId} curtails, until {@link #reconnectDevices}. */
+    void disconnectDevices(String eventId) {
+        var devices = new DeviceSelector(null, null, null, eventId, null, null, null);
+        fleet.runStep(new DeviceStep.Disconnect(devices, DeviceStep.DisconnectMode.SILENT, 0, 0, 0), 0, "offline");
+    }
+
+    void reconnectDevices() {
+        fleet.runStep(new DeviceStep.Reconnect(DeviceSelector.ofName("offline"), 0, 0), 1, null);
     }
 
     void pauseSite(String site) throws IOException, InterruptedException {
@@ -139,8 +165,10 @@ final class ConsoleCluster implements Closeable {
 
     /** Drops or restores the traffic between the center and {@code region}. Devices and browsers still reach both. */
     void setCutOff(String region, boolean isCutOff) {
-        servers.getNetwork().setPartitioned("center-1", region + "-1", isCutOff);
-        servers.getNetwork().setPartitioned(region + "-1", "center-1", isCutOff);
+        for (NodeConfig node : servers.getConfig().getSiteNodes(ClusterConfig.CENTER)) {
+            servers.getNetwork().setPartitioned(node.id(), region + "-1", isCutOff);
+            servers.getNetwork().setPartitioned(region + "-1", node.id(), isCutOff);
+        }
     }
 
     /** Runs a command against the cluster, and returns its standard output. It must succeed. */

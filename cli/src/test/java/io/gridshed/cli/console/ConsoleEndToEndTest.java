@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
+import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.EventSummary;
@@ -17,18 +18,24 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Operates a real cluster from Chromium. The screenshots are in {@code target/console-screenshots}. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ConsoleEndToEndTest {
     private static final String MARKUP = "<img src=x onerror=alert(1)><b>peak</b>";
     private static final String FORMULA = "=SUM(1+1)";
@@ -47,7 +54,7 @@ class ConsoleEndToEndTest {
         chromium = new Chromium();
         closer.register(chromium::close);
         cluster = closer.register(new ConsoleCluster(directory.resolve("cluster")));
-        cluster.startServers();
+        cluster.startServers(/* centerNodeCount= */ 3);
         administratorToken = cluster.directory.getSecrets().readAdministratorToken();
         Population population = cluster.population;
         keyOwnerId = Population.formatDeviceId(0);
@@ -198,6 +205,42 @@ class ConsoleEndToEndTest {
             assertThat(cluster.center.getDevice(deviceId).live().lastHeard())
                     .as(deviceId)
                     .isNull();
+        }
+    }
+
+    /** Runs last, because the killed node stays down. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void marksTheTabOfAKilledLeaderAsStaleAndStopsTheEventAtAnotherNode() {
+        cluster.runCli("event create --event-id failover --target-mw 0.05 --duration 1h --confirm");
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.fleet.getEventTruth("failover").curtailedCount() > 0);
+        String leaderId = await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> cluster.center.getHealth().centerLeaderId(), Objects::nonNull);
+        String followerUrl = cluster.getNodeUrl(leaderId.equals("center-1") ? "center-2" : "center-1");
+        try (ConsoleTab leader = chromium.openTab(cluster.getNodeUrl(leaderId)).signIn(administratorToken);
+                ConsoleTab follower = chromium.openTab(followerUrl).signIn(administratorToken)) {
+            leader.awaitText("main", "failover");
+            follower.clickButton("Stop all…");
+            follower.awaitText("[aria-label='Events to cancel']", "failover");
+
+            cluster.killNode(leaderId);
+            // A request during the election may fail, and the dialog then lets the operator repeat it.
+            await().atMost(ConsoleCluster.TIMEOUT).pollInSameThread().until(() -> {
+                Locator button = follower.page.locator("dialog[open] button.danger");
+                button.evaluateAll("buttons => buttons.forEach(button => button.click())");
+                return button.count() == 0;
+            });
+            follower.awaitText(".notice", "Cancel of all events: acknowledged");
+            await().atMost(ConsoleCluster.TIMEOUT)
+                    .until(() -> cluster.fleet.getEventTruth("failover").curtailedCount() == 0);
+            follower.awaitText(".top-bar", "No event running");
+
+            leader.awaitText("header", "No current data from " + leaderId);
+            leader.awaitText(".top-bar", "No current data");
+            assertThat(leader.page.locator(".alerts a").evaluateAll("links => links.map(link => link.href)"))
+                    .asInstanceOf(InstanceOfAssertFactories.LIST)
+                    .contains(followerUrl);
         }
     }
 

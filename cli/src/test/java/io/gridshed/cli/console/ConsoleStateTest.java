@@ -11,6 +11,7 @@ import com.microsoft.playwright.Route;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.DeviceDetails;
 import io.gridshed.client.operator.EventRequest;
@@ -61,7 +62,7 @@ class ConsoleStateTest {
         chromium = new Chromium();
         closer.register(chromium::close);
         cluster = closer.register(new ConsoleCluster(directory));
-        cluster.startServers();
+        cluster.startServers(/* centerNodeCount= */ 1);
         cluster.startFleet(List.of(), "");
         startEvent("settled");
         cluster.center.cancelEvent(createKey(), "settled", CancelRequest.IMMEDIATE);
@@ -201,6 +202,27 @@ class ConsoleStateTest {
     }
 
     @Test
+    void showsThatACutOffRegionPreventsAnEventThatNamesItAndWhichCapacityTheGuardUses() {
+        String deviceId = cluster.findDeviceId(
+                device -> cluster.population.getRegion(device).equals("north"));
+        tab.editResponses(
+                "**/v1/event-previews",
+                preview -> preview.withArray("unreachable_regions").add("south"));
+        tab.openPage("new-event");
+        tab.fillField("Target (MW)", "900");
+        tab.fillField("Feeders", cluster.center.getDevice(deviceId).feeder());
+        tab.clickButton("Preview");
+        tab.awaitText("main", "so the event cannot be created: south", "times the capacity at the start");
+
+        tab.editResponses("**/v1/event-previews", preview -> {
+            preview.put("capacity_mw", 0).putArray("regions");
+            preview.withArray("unreachable_regions").add("south");
+        });
+        tab.clickButton("Preview");
+        tab.awaitText("main", "Capacity– MW");
+    }
+
+    @Test
     void showsThatARampInCurtailsBeforeTheStart() {
         previewEvent("ramp-in");
         tab.fillField(
@@ -247,6 +269,20 @@ class ConsoleStateTest {
     }
 
     @Test
+    void keepsAnUnansweredDispatchFromTheNextOperatorOfTheTab() throws IOException {
+        dispatchWithoutAnswer("handover");
+        tab.clickButton("Back");
+        tab.clickButton("Sign out");
+        tab.signIn(createToken("dispatcher", "night"));
+
+        previewEvent("handover");
+        tab.clickButton("Create event…");
+        assertThat(tab.confirmDialog()).doesNotContain("Retry");
+        tab.awaitCount(".verdict", 1);
+        assertThat(listEventsNamed("handover")).hasSize(2);
+    }
+
+    @Test
     void warnsOfADispatchThatIsOutstandingAfterItsDialogWasClosed() {
         List<Route> heldRequests = new ArrayList<>();
         tab.page.route("**/v1/events", heldRequests::add);
@@ -281,12 +317,24 @@ class ConsoleStateTest {
         tab.page.reload();
         tab.awaitText(".top-bar", "Cancel ramp");
 
-        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
-        tab.editResponses(
-                "**/v1/events/northern?*",
-                status -> status.withObject("/regions/0").put("unconfirmed_release_count", 3));
-        tab.page.reload();
-        tab.awaitText(".top-bar", "Releases unconfirmed");
+        cluster.disconnectDevices("northern");
+        try (OperatorClient north = OperatorClient.connectToSite(cluster.directory, "north")) {
+            north.cancelEvent(createKey(), "northern", CancelRequest.IMMEDIATE);
+            await().atMost(ConsoleCluster.TIMEOUT)
+                    .until(() -> getEvent("northern").hardEnd().isBefore(Instant.now()));
+            assertThat(listUnfinishedEventIds(north)).contains("northern");
+            assertThat(listUnfinishedEventIds(cluster.center)).contains("northern");
+            tab.page.reload();
+            tab.awaitText(".top-bar", "Releases unconfirmed");
+            tab.clickButton("Stop all…");
+            tab.awaitText("[aria-label='Events to cancel']", "northern");
+
+            cluster.reconnectDevices();
+            for (OperatorClient site : List.of(north, cluster.center)) {
+                await().atMost(ConsoleCluster.TIMEOUT)
+                        .until(() -> !listUnfinishedEventIds(site).contains("northern"));
+            }
+        }
     }
 
     @Test
@@ -426,6 +474,12 @@ class ConsoleStateTest {
         tab.confirmDialog();
 
         tab.clickButton("Amend…");
+        tab.fillField(
+                "Start",
+                formatTime(Instant.now().minusSeconds(3300)).substring(0, 16).replace(' ', 'T'));
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "has passed. To start now, enter the present time.");
+        tab.fillField("Start", "2090-07-01T17:00");
         tab.fillField("End", "2090-07-01T16:00");
         tab.clickButton("Review");
         tab.awaitText("dialog", "The end (2090-07-01 16:00:00 CDT) must be after the start (2090-07-01 17:00:00 CDT)");
@@ -448,6 +502,9 @@ class ConsoleStateTest {
         tab.awaitText("dialog", "did not take effect");
         tab.page.keyboard().press("Escape");
         tab.awaitValue("Reason", "ventilator");
+        tab.fillField("Reason", "   ");
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "Give a reason.");
     }
 
     @Test
@@ -665,6 +722,21 @@ class ConsoleStateTest {
     }
 
     @Test
+    void marksAnOptOutOfAFinishedEventAndCountsWhatABulkRemovalCovers() {
+        List<String> deviceIds = List.of(Population.formatDeviceId(700), Population.formatDeviceId(701));
+        createEvent("declined");
+        cluster.center.addExemption(
+                createKey(),
+                new ExemptionRequest(ExemptionKind.OPT_OUT, deviceIds, null, "one event", null, "declined"));
+        cluster.center.cancelEvent(createKey(), "declined", CancelRequest.IMMEDIATE);
+
+        tab.searchSection("Exemptions", "one event");
+        tab.awaitText("main[data-key*=search] tbody", "Event not running", "The event's end");
+        tab.clickButton("Remove…");
+        tab.awaitText("dialog", "for all 2 homes and devices");
+    }
+
+    @Test
     void listsTheReasonOfARegionalExemptionInTheCentersAuditLog() {
         DeviceDetails device = cluster.center.getDevice(Population.formatDeviceId(10));
         String key = createKey();
@@ -737,6 +809,53 @@ class ConsoleStateTest {
         tab.awaitText("main", "Rebound–");
         tab.searchSection("Devices", ".");
         tab.awaitText("main", "No home or device matches");
+    }
+
+    @Test
+    void marksARefusedResultRequestInTheAuditLog() {
+        Instant start = Instant.now().plus(Duration.ofDays(1));
+        cluster.center.createEvent(
+                createKey(), new EventRequest("tomorrow", null, null, 0.01, start, null, 600L, null, null, null, true));
+        tab.openPage("result?event=tomorrow");
+        tab.awaitText("h1", "tomorrow");
+        tab.clickButton("Update result…");
+        tab.clickButton("Compute");
+        tab.awaitCount("dialog .callout.critical", 1);
+        assertThat(tab.page.locator(".page-header").textContent()).doesNotContain("started");
+        tab.clickButton("Back");
+
+        tab.searchSection("Audit log", "tomorrow");
+        tab.awaitText("main[data-key*=search] tbody tr:first-child", "Request results", "Refused");
+        tab.openPage("event?event=absent");
+        tab.awaitText("main", "Unknown event ID absent");
+    }
+
+    @Test
+    void showsBothRowsOfADeviceThatMovedDuringTheEventAndRetriesAFailedProof() {
+        String deviceId = startEvent("moved").deviceId();
+        cluster.center.moveDevices(createKey(), new MoveRequest(List.of(deviceId), "north"));
+        cluster.center.cancelEvent(createKey(), "moved", CancelRequest.IMMEDIATE);
+        cluster.runCli("results request moved");
+        tab.page.route("**/north/**/proof?*", Route::abort);
+        tab.openPage("proof?event=moved&device=" + deviceId);
+        tab.awaitText("main", "Selected, stratum", "No answer from north");
+
+        // North answers with a control row, as it does for a device that arrives before a late survey.
+        tab.page.unrouteAll();
+        tab.page.route("**/north/**/proof?*", route -> {
+            String southProof = route.fetch(new Route.FetchOptions()
+                            .setUrl(route.request().url().replace("/north/", "/south/")))
+                    .text();
+            route.fulfill(new Route.FulfillOptions()
+                    .setBody(southProof.replaceAll("\"treated\" ?: ?true", "\"treated\":false")));
+        });
+        tab.clickButton("Retry");
+        tab.awaitText("main", "in the rows of south and north below", "Selected, stratum", "Control, stratum");
+        assertThat(tab.page
+                        .waitForDownload(
+                                () -> tab.findButton("Download proof").first().click())
+                        .suggestedFilename())
+                .contains(deviceId);
     }
 
     @Test
@@ -824,9 +943,14 @@ class ConsoleStateTest {
     }
 
     private ConsoleTab signInWithRole(String role) throws IOException {
-        JsonNode token = Mappers.JSON.readTree(cluster.runCli("token create --json --role", role, role));
-        return chromium.openTab(cluster.getConsoleUrl("center"))
-                .signIn(token.get("token").asText());
+        return chromium.openTab(cluster.getConsoleUrl("center")).signIn(createToken(role, role));
+    }
+
+    private String createToken(String role, String principal) throws IOException {
+        return Mappers.JSON
+                .readTree(cluster.runCli("token create --json --role", role, principal))
+                .get("token")
+                .asText();
     }
 
     private void previewEvent(String name) {
@@ -921,6 +1045,11 @@ class ConsoleStateTest {
         return cluster.center.listEvents(new PageRequest(null, 1000)).items().stream()
                 .filter(event -> name.equals(event.name()))
                 .toList();
+    }
+
+    private static List<String> listUnfinishedEventIds(OperatorClient site) {
+        var request = ApiRequest.createRequest("GET", "/v1/events").withQuery("unfinished_only", true);
+        return site.sendRequest(request, JsonNode.class).findValuesAsText("event_id");
     }
 
     private EventSummary getEvent(String eventId) {
