@@ -12,4 +12,4 @@ the lease and the program's limit. Starts and returns come from `CommandTimes`, 
 
 **Left.** A cancel's `hard_end` at the center is late by as much as the clock of the node that took it is ahead (`EventViewsTest`, expected to fail). The fix needs the region's time in the record of the delivery.
 
-**Tests.** `DeviceStatusReaderTest`, from `reportsTheActionOfTheRoundThatSelectedTheDevice` on.
+**Tests.** The simulation's `DeviceStatusChecker`, and `DeviceStatusReaderTest`, from `reportsTheActionOfTheRoundThatSelectedTheDevice` on.

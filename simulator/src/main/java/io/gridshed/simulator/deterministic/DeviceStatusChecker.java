@@ -17,6 +17,7 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Compares the live state of {@code device show} with what each device does. It reads the nodes directly, and draws no
@@ -29,7 +30,7 @@ final class DeviceStatusChecker {
     private static final long CLOCK_TOLERANCE_MILLIS = ControlTiming.MAX_SERVER_SKEW.toMillis();
 
     /** The earliest end that was shown while the device had applied {@code sequenceNumber}. */
-    private record ShownEnd(SequenceNumber sequenceNumber, long endMillis, String description) {}
+    private record ShownEnd(SequenceNumber sequenceNumber, long endMillis, Supplier<String> describeAnswer) {}
 
     private final SimulationContext context;
     private final SimulatedCluster cluster;
@@ -87,8 +88,9 @@ final class DeviceStatusChecker {
             return;
         }
         DeviceDetails.Curtailment curtailment = live.curtailment();
-        String description = "node=%s showed is_confirmed=%s, curtailment=%s at time=%s"
-                .formatted(node.process.getHost().getId(), live.isConfirmed(), curtailment, context.getNow());
+        long shownMillis = getNowMillis();
+        Supplier<String> describeAnswer = () -> "node=%s showed is_confirmed=%s, curtailment=%s at time_ms=%d"
+                .formatted(node.process.getHost().getId(), live.isConfirmed(), curtailment, shownMillis);
         if (curtailment == null && !live.isConfirmed()) {
             return;
         }
@@ -98,13 +100,13 @@ final class DeviceStatusChecker {
         if (earlier == null
                 || !earlier.sequenceNumber().equals(applied.sequenceNumber())
                 || endMillis < earlier.endMillis()) {
-            shownEnds.put(home.deviceId, new ShownEnd(applied.sequenceNumber(), endMillis, description));
+            shownEnds.put(home.deviceId, new ShownEnd(applied.sequenceNumber(), endMillis, describeAnswer));
         }
         if (curtailment == null || !live.isConfirmed() || home.hasChangedLocally()) {
             return;
         }
         if (!holdsCurtailment(home, curtailment)) {
-            reportContradiction(home, description);
+            reportContradiction(home, describeAnswer);
         }
     }
 
@@ -132,14 +134,14 @@ final class DeviceStatusChecker {
                 && home.isCurtailed()
                 && shown.sequenceNumber().equals(home.getAppliedState().sequenceNumber())
                 && getNowMillis() > shown.endMillis() + CLOCK_TOLERANCE_MILLIS) {
-            reportContradiction(home, shown.description());
+            reportContradiction(home, shown.describeAnswer());
         }
     }
 
-    private void reportContradiction(SimulatedHome home, String description) {
+    private void reportContradiction(SimulatedHome home, Supplier<String> describeAnswer) {
         context.observer()
                 .reportViolation("Device status: device_id=%s has is_curtailed=%s and state=%s, but %s"
-                        .formatted(home.deviceId, home.isCurtailed(), home.getAppliedState(), description));
+                        .formatted(home.deviceId, home.isCurtailed(), home.getAppliedState(), describeAnswer.get()));
     }
 
     private long getNowMillis() {
