@@ -9,7 +9,7 @@ import io.gridshed.simulator.deterministic.runtime.EventQueue;
 final class RaceSequences extends RequestSource {
 
     /** A link outage in which a device tries each of its nodes several times. */
-    private static final long NODE_FAILURE_MICROS = 95 * EventQueue.SECOND;
+    private static final long NODE_FAILURE_MICROS = 125 * EventQueue.SECOND;
 
     /** Longer than the time in which a reachable device must apply a release. */
     private static final long RELEASE_MICROS = 65 * EventQueue.SECOND;

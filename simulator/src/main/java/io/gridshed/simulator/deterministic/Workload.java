@@ -68,7 +68,7 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.5, 4, recovery::loseSite);
         var races = new RaceSequences(dependencies, events, registry, exemptions, homeFaults, serverFaults);
         repeatInSomeSeeds(0.2, 6, races::extendEventDuringOutage);
-        if (random.drawBoolean(0.25)) {
+        if (random.drawBoolean(0.8)) {
             races.scheduleLossOfFormerRegion(START_DELAY_MICROS);
         }
         if (random.drawBoolean(0.2)) {

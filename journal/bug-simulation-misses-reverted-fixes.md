@@ -1,0 +1,17 @@
+# The simulation did not find several fixes when they were reverted
+
+**Found by** reverting fixes: [seven of the first 22](simulated-operations.md#reverted-fixes), and then three more of bugs that independent tests had found on real processes.
+
+| Patch | Why it was missed | Change | Found |
+|---|---|---|---|
+| `late-amend-revives-event` | No check knew that an ended event stays ended | The revisions of each event are checked. A cell is paused across an event's end while an extension is pending. | Seed 37 |
+| `import-into-exempt-home` | The [model was blind](bug-model-exceptions.md) to later homes of most devices, and a curtailment was rarely in transit | The model is fixed. Three devices are imported into an exempt home while their links delay a curtailment. | Seed 21 |
+| `moved-device-gives-up-its-nodes` | P4 [excused a moved device](bug-history-check-passes-late-release.md) while its former region was down | The check is fixed. A moved device loses its link for 125 s, and its former region loses power. | Seed 28, with the sequence in every seed and faults of at least 230 s |
+
+The first two seeds are of commits just before and after 9eab7620, and pass without their patch. In the ordinary workload about one seed in six has the third
+sequence; we did not search those. Earlier searches found `reenrollment-during-removal` at seed 1 and `medical-list-after-removal` at seed 1,021.
+
+**What failed.** A power cut across the event's end found nothing in 91 seeds, with amends of random events. The timed import found nothing in 100 seeds before the model's
+fix. Link outages of 45 s and 95 s found nothing in 4 and 5 occurrences: the reverted agent gives up its nodes only after more failures.
+
+**Open.** The seven earlier patches have no timed sequence, and were not searched again with the narrowed models.
