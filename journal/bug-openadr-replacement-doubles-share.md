@@ -10,10 +10,15 @@
 replacement when the link heals.
 
 **What failed.** The first fix kept the fraction for another scope too. An independent test widened an event from cut-off north to all regions,
-and from 14.4 to 72 kW: north got 72 kW and south 0. With another scope, the region now gets at most its old watts and its fraction of the capacity.
-The old watts alone would leave south a share of 0 after a widening at an equal target, and later amendments only scale the shares.
+and from 14.4 to 72 kW: north got 72 kW and south 0. The second fix gave the region at most its old watts and its fraction of the capacity, so that south
+could not be left with a share of 0, which later amendments only scale. But north sheds its old watts whatever its new share is, so the total exceeded the target.
+The region now keeps its old watts, and `SuccessorQuotes.assignIncrease` gives a later increase to regions whose shares are all 0.
 
-**Cost.** A replacement with the same scope is now pending, where one for named regions or feeders was refused. With another scope, the total can
-exceed the target until the link heals.
+**The same mistake.** An independent test of the clients suspected it of an amendment to zero and back, which replaces no active event. It reproduced: north got the whole
+500 kW while cut-off south kept 250. Any earlier event whose change a region has missed now keeps that region's share, and so does a regional cancel in a later run.
 
-**Tests.** `AmendmentTest.keepsTheShareOfACutOffRegionInAReplacement` and `dispatchesAWidenedEventWhileItsFirstRegionIsCutOff`.
+**Cost.** A replacement with the same scope is now pending, where one for named regions or feeders was refused. With another scope, a cut-off region's
+old watts count although they may come from devices outside it. One that has left the scope altogether sheds on, and does not count.
+
+**Tests.** `AmendmentTest.keepsTheShareOfACutOffRegionInAReplacement`, `dispatchesAWidenedEventWhileItsFirstRegionIsCutOff`,
+`givesAnIncreaseToTheAddedRegionWhileTheFirstIsCutOff` and `keepsTheShareOfACutOffRegionThroughAnAmendmentToZeroAndBack`.

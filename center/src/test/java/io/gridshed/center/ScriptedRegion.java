@@ -10,6 +10,8 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.server.region.proto.DeliverEventResponse;
 import io.gridshed.server.region.proto.GetEventStatusRequest;
 import io.gridshed.server.region.proto.GetRegionStatusRequest;
+import io.gridshed.server.region.proto.ListLocalActionsRequest;
+import io.gridshed.server.region.proto.ListLocalActionsResponse;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionEventStatus;
 import io.gridshed.server.region.proto.RegionStatus;
@@ -26,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
@@ -49,6 +52,9 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
 
     private volatile boolean isQuoteFailing;
+
+    /** If set, it decides on each delivery and has the local actions. */
+    public volatile @Nullable EventCell eventCell;
 
     /** As {@link #isReachable}, but a quote fails without the retries that last until the caller's timeout. */
     public void setCutOff(boolean isCutOff) {
@@ -88,6 +94,10 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                                                 .getSetEpoch()
                                                 .getEpoch())
                         .setLastCenterSequence(getLastSequence())
+                        .setLastLocalActionSequence(
+                                eventCell == null
+                                        ? 0
+                                        : eventCell.listLocalActions(0).size())
                         .build());
     }
 
@@ -113,6 +123,12 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
         sendResponse(observer, () -> {
+            if (eventCell != null) {
+                DeliverEventResponse.Builder response = eventCell.deliverEvent(spec);
+                events.put(spec.getEventId(), spec);
+                return response.setResult(ControlResult.newBuilder().setLogIndex(appliedIndex.incrementAndGet()))
+                        .build();
+            }
             EventSpec applied = events.merge(
                     spec.getEventId(),
                     spec,
@@ -125,6 +141,17 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                     .setAppliedRevision(applied.getRevision())
                     .build();
         });
+    }
+
+    @Override
+    public void listLocalActions(ListLocalActionsRequest request, StreamObserver<ListLocalActionsResponse> observer) {
+        sendResponse(
+                observer,
+                () -> ListLocalActionsResponse.newBuilder()
+                        .setCellId("cell")
+                        .addAllRecords(
+                                eventCell == null ? List.of() : eventCell.listLocalActions(request.getAfterSequence()))
+                        .build());
     }
 
     @Override

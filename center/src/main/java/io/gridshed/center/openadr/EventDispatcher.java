@@ -27,6 +27,7 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TargetStep;
+import io.gridshed.core.region.ReplacedEventIds;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
@@ -75,8 +76,17 @@ final class EventDispatcher {
                             .setModifiedMillis(modifiedMillis);
                     EventLink.Builder link =
                             object.getLinkBuilder().setRevision(revision).clearOperatorAmendMillis();
-                    planSteps(link, event, program, modifiedMillis);
-                    prepareOperation(operation, base, link, event, program);
+                    PresentTime time = PresentTime.readTime(replica);
+                    String lastEventId = Iterables.getLast(link.getEventIdsList(), "");
+                    if (base.getChangeCount() > 0) {
+                        SeriesPeriods.recordRevision(
+                                base,
+                                link,
+                                replica.readState(state -> state.getEvents().findEvent(lastEventId)),
+                                time.earliestMillis());
+                    }
+                    planSteps(link, event, program, modifiedMillis, time);
+                    prepareOperation(operation, base, link, event, program, time);
                     operation.getOpenadrChangeBuilder().setObject(object);
                 });
     }
@@ -133,6 +143,7 @@ final class EventDispatcher {
                     } else {
                         object.getLinkBuilder().setAppliedWatts(step.getWatts());
                     }
+                    findActiveEvent(link).ifPresent(active -> SuccessorQuotes.assignIncrease(amend, active));
                     store.commitRequest(
                             new Caller(base.getClientId(), key),
                             "step_event",
@@ -201,6 +212,7 @@ final class EventDispatcher {
                     Scope scope = RegionViews.describeScope(previous.getNamedRegionsList(), previous.getScope());
                     prepareCreation(
                             operation,
+                            base,
                             link,
                             createRequest(base, link, step, previous.getName(), scope, previous.getPriority()),
                             /* replacesActive= */ replica.getEpochMillis() < previous.getEndMillis());
@@ -216,7 +228,11 @@ final class EventDispatcher {
 
     /** The new dispatch event inherits the opt-outs and regional cancels of the earlier ones of {@code link}. */
     private void prepareCreation(
-            OperatorRequest.Builder operation, EventLink.Builder link, EventRequest request, boolean replacesActive) {
+            OperatorRequest.Builder operation,
+            OpenAdrObject base,
+            EventLink.Builder link,
+            EventRequest request,
+            boolean replacesActive) {
         quoter.prepareCreation(request, operation);
         if (operation.hasRefusal()) {
             return;
@@ -227,13 +243,15 @@ final class EventDispatcher {
                 .toList());
         if (!earlierEvents.isEmpty()) {
             SuccessorQuotes.addHeldCapacity(creation, earlierEvents.getLast(), replica.getEpochMillis());
+            SuccessorQuotes.keepUnreachableShares(creation, earlierEvents, replacesActive);
+            creation.getEventBuilder().addAllSeriesPeriods(SeriesPeriods.listPeriods(base, link));
         }
         if (replacesActive) {
-            SuccessorQuotes.keepUnreachableShares(creation, earlierEvents);
             operation.getOpenadrChangeBuilder().addCancelledEventIds(link.getActiveEventId());
         }
         EventRecord.Builder created = creation.getEventBuilder();
-        created.addAllReplacedEventIds(link.getEventIdsList());
+        created.addAllReplacedEventIds(ReplacedEventIds.selectListedIds(link.getEventIdsList()));
+        created.setOmittedReplacedCount(link.getEventIdsCount() - created.getReplacedEventIdsCount());
         link.addEventIds(created.getEventId()).setActiveEventId(created.getEventId());
     }
 
@@ -248,7 +266,7 @@ final class EventDispatcher {
      */
     EventLink recoverLink(String id) {
         List<String> eventIds = replica.readState(state -> IntStream.iterate(1, number -> number + 1)
-                .mapToObj(number -> getDispatchEventId(id, number))
+                .mapToObj(number -> ReplacedEventIds.formatEventId(id, number))
                 .takeWhile(eventId -> state.getEvents().findEvent(eventId).isPresent())
                 .toList());
         return EventLink.newBuilder()
@@ -262,10 +280,12 @@ final class EventDispatcher {
     }
 
     /** An amendment restarts neither the steps of an event that starts "now" nor the bound of an open-ended one. */
-    private void planSteps(EventLink.Builder link, Event event, Program program, long modifiedMillis) {
+    private void planSteps(
+            EventLink.Builder link, Event event, Program program, long modifiedMillis, PresentTime time) {
         var planner = new StepPlanner(event, program, settings);
-        long nowMillis = replica.getEpochMillis();
-        if (link.getRevision() == 1 && link.getEventIdsCount() == 0) {
+        boolean isNew = link.getRevision() == 1 && link.getEventIdsCount() == 0;
+        long nowMillis = isNew ? time.nowMillis() : time.earliestMillis();
+        if (isNew) {
             planner.checkFirstRevision(Math.min(modifiedMillis, nowMillis));
         }
         boolean keepsBound = link.getOpenEndedStartMillis() != 0
@@ -285,10 +305,12 @@ final class EventDispatcher {
         if (!planner.isAnchored()) {
             link.clearAnchorMillis();
         } else if (link.getAnchorMillis() == 0) {
+            time.requireCheckedClock(!isNew);
             link.setAnchorMillis(Math.min(modifiedMillis, nowMillis));
         }
         link.addAllSteps(planner.planSteps(link.getAnchorMillis(), dispatchMillis));
         if (link.getStepsCount() > 0 && planner.isOpenEnded(link.getAnchorMillis())) {
+            time.requireCheckedClock(!isNew && !keepsBound);
             link.setOpenEndedStartMillis(
                     Math.max(dispatchMillis, link.getSteps(0).getStartMillis()));
         }
@@ -299,8 +321,9 @@ final class EventDispatcher {
             OpenAdrObject base,
             EventLink.Builder link,
             Event event,
-            Program program) {
-        long nowMillis = replica.getEpochMillis();
+            Program program,
+            PresentTime time) {
+        long nowMillis = time.earliestMillis();
         Optional<EventRecord> active = findActiveEvent(base.getLink());
         if (link.getIsCancelled()
                 || link.getIsCancelledByOperator()
@@ -313,6 +336,7 @@ final class EventDispatcher {
         }
         Optional<EventRecord> unfinished = active.filter(record -> nowMillis < record.getEndMillis());
         Optional<TargetStep> step = StepPlanner.findStep(link.getStepsList(), nowMillis);
+        time.requireCheckedClock(!step.equals(StepPlanner.findStep(link.getStepsList(), time.nowMillis())));
         if (step.isEmpty()) {
             checkInput(
                     base.getChangeCount() > 0 || active.isPresent() || link.getStepsCount() == 0,
@@ -334,9 +358,12 @@ final class EventDispatcher {
                     .setEventId(link.getActiveEventId())
                     .setTargetWatts(step.get().getWatts())
                     .setEndMillis(link.getOccurrenceEndMillis());
+            SuccessorQuotes.assignIncrease(operation.getAmendEventBuilder(), unfinished.get());
             planned = unfinished.get();
         } else {
-            prepareCreation(operation, link, request, unfinished.isPresent());
+            // A first dispatch event needs a region's quote, and is refused without one.
+            time.requireCheckedClock(link.getEventIdsCount() > 0);
+            prepareCreation(operation, base, link, request, unfinished.isPresent());
             CreateEvent creation = operation.getCreateEvent();
             if (creation.getCapacityWattsCount() == 0) {
                 // Refused, or no region answered. The state machine's refusal says so, and a guard would only mislead.
@@ -353,8 +380,9 @@ final class EventDispatcher {
                     .build();
         }
         if (!settings.getProgram(program.programName()).confirm()) {
-            Extent accepted = active.map(
-                            record -> StepGuards.measureExtent(base.getLink(), record.getStartMillis(), nowMillis))
+            // No guard has compared the accepted steps with the capacity of other devices.
+            Extent accepted = active.filter(record -> !SuccessorQuotes.hasDisjointScope(record, planned))
+                    .map(record -> StepGuards.measureExtent(base.getLink(), record.getStartMillis(), nowMillis))
                     .orElse(Extent.NONE);
             Extent requested = StepGuards.measureExtent(link, planned.getStartMillis(), nowMillis);
             List<String> warnings = StepGuards.findWarnings(planned, requested, accepted, quoter.getGuardLimits());
@@ -394,7 +422,7 @@ final class EventDispatcher {
     private static EventRequest createRequest(
             OpenAdrObject base, EventLink.Builder link, TargetStep step, String name, Scope scope, int priority) {
         return new EventRequest(
-                getDispatchEventId(base.getId(), link.getEventIdsCount() + 1),
+                ReplacedEventIds.formatEventId(base.getId(), link.getEventIdsCount() + 1),
                 name,
                 scope,
                 RegionViews.toMegawatts(step.getWatts()),
@@ -405,10 +433,6 @@ final class EventDispatcher {
                 /* rampInS= */ null,
                 priority,
                 /* confirm= */ true);
-    }
-
-    private static String getDispatchEventId(String id, int number) {
-        return number == 1 ? id : id + "-" + number;
     }
 
     /** A dispatch event's start, scope and priority are fixed. A change of one replaces the event, as does its end in a region. */

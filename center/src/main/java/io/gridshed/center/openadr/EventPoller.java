@@ -70,7 +70,8 @@ final class EventPoller {
         return failuresByRemoteId.size();
     }
 
-    void pollEvents() throws IOException {
+    /** @param onListsRead runs once the lists have been read and their cancels tried, even if the poll then fails */
+    void pollEvents(Runnable onListsRead) throws IOException {
         // Before any request, as PolledEvents.changeEvent requires.
         Map<String, OpenAdrObject> storedEvents = events.listEvents();
         reader.startPoll();
@@ -111,6 +112,7 @@ final class EventPoller {
                         failures.add(createFailure(entry.getKey(), e));
                     }
                 });
+        onListsRead.run();
         reader.findGrantFailure().ifPresent(failures::add);
         if (!failures.isEmpty()) {
             throw failures.getFirst();
@@ -270,7 +272,7 @@ final class EventPoller {
     private void checkOpenEndedBound(EventLink link, Event event, Map<String, JsonNode> programs) {
         checkInput(
                 link.getIsCancelledByOperator()
-                        || StepPlanner.findStep(link.getStepsList(), replica.getEpochMillis())
+                        || StepPlanner.findStep(link.getStepsList(), replica.getEarliestEpochMillis())
                                 .isPresent()
                         || !new StepPlanner(event, getProgram(event, programs), settings)
                                 .isOpenEnded(link.getAnchorMillis()),

@@ -114,8 +114,7 @@ public final class OpenAdr implements AutoCloseable {
         var lastPollNanos = new AtomicLong(context.timeSource().getMonotonicNanos());
         scheduleTask("poll", name, server.pollInterval(), () -> {
             try {
-                poller.pollEvents();
-                lastPollNanos.set(context.timeSource().getMonotonicNanos());
+                poller.pollEvents(() -> lastPollNanos.set(context.timeSource().getMonotonicNanos()));
             } finally {
                 failureCount.set(poller.getFailureCount());
                 polledServerNames.add(name);
@@ -129,7 +128,7 @@ public final class OpenAdr implements AutoCloseable {
                 events.pollCancels(cancelClient);
             }
         });
-        var sender = new ReportSender(name, createClient(server), store, resultReports);
+        var sender = new ReportSender(name, createClient(server), store, resultReports, replica.getTimeSource());
         scheduleTask("reports", name, server.pollInterval(), sender::sendReports);
     }
 
@@ -140,6 +139,10 @@ public final class OpenAdr implements AutoCloseable {
 
     /** Needs no barrier: a step that was computed from an old state is refused. */
     private void applySteps() throws IOException {
+        if (replica.getTimeSource().isUnchecked()) {
+            // The present step is unknown, and this node reaches no region that could follow it.
+            return;
+        }
         List<String> failures = new ArrayList<>();
         for (OpenAdrObject event :
                 replica.readState(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {

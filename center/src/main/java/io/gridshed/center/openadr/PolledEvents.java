@@ -30,7 +30,7 @@ record PolledEvents(String serverName, CenterReplica replica, ObjectStore store,
     /** Returns whether {@code stored} may still curtail a device, by a dispatch event or by a step that has none yet. */
     boolean isUnfinished(OpenAdrObject stored) {
         EventLink link = stored.getLink();
-        long nowMillis = replica.getEpochMillis();
+        long nowMillis = replica.getEarliestEpochMillis();
         return !link.getIsCancelled()
                 && (StepPlanner.findStep(link.getStepsList(), nowMillis).isPresent()
                         || replica.readState(state -> link.getEventIdsList().stream()
@@ -92,6 +92,9 @@ record PolledEvents(String serverName, CenterReplica replica, ObjectStore store,
         String remoteId = stored.getOrigin().getRemoteId();
         Optional<JsonNode> document = client.fetchEvent(remoteId);
         if (document.isEmpty()) {
+            if (TargetedReader.isOnFirstPage(client, stored)) {
+                return;
+            }
             client.checkAvailability();
             document = client.fetchEvent(remoteId);
         }

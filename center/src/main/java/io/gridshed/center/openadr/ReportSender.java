@@ -3,16 +3,43 @@ package io.gridshed.center.openadr;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableMultimap;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.time.TimeSource;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Posts each result version of one outside server's events to that server, as a new report. Not thread-safe. */
-record ReportSender(String serverName, VtnClient client, ObjectStore store, ResultReports resultReports) {
+final class ReportSender {
     private static final Logger LOG = LoggerFactory.getLogger(ReportSender.class);
+
+    /** The server may store a report for this long after the request has timed out at the client or a proxy. */
+    private static final Duration REPOST_DELAY = Duration.ofMinutes(5);
+
+    private final String serverName;
+    private final VtnClient client;
+    private final ObjectStore store;
+    private final ResultReports resultReports;
+    private final TimeSource timeSource;
+    private final Map<String, Long> repostMillisByReportId = new HashMap<>();
+
+    ReportSender(
+            String serverName,
+            VtnClient client,
+            ObjectStore store,
+            ResultReports resultReports,
+            TimeSource timeSource) {
+        this.serverName = serverName;
+        this.client = client;
+        this.store = store;
+        this.resultReports = resultReports;
+        this.timeSource = timeSource;
+    }
 
     /** Sends at most one report per event, in the order of the versions. One event's failure does not hold up the others. */
     void sendReports() throws IOException {
@@ -46,7 +73,8 @@ record ReportSender(String serverName, VtnClient client, ObjectStore store, Resu
                 .values()
                 .stream()
                 .anyMatch(posted -> posted.path("reportName").asText().equals(report.getId()));
-        Optional<String> rejection = exists ? Optional.empty() : client.postReport(report.getDocument());
+        Optional<String> rejection = exists ? Optional.empty() : postReport(report);
+        repostMillisByReportId.remove(report.getId());
         rejection.ifPresent(
                 reason -> LOG.warn("server={} rejected reportName={}: {}", serverName, report.getId(), reason));
         OpenAdrObject.Builder successor = ObjectStore.createSuccessor(event);
@@ -56,5 +84,22 @@ record ReportSender(String serverName, VtnClient client, ObjectStore store, Resu
                 "send_report",
                 ImmutableMap.of("report_name", report.getId(), "rejection", rejection.orElse("")),
                 operation -> operation.getOpenadrChangeBuilder().setObject(successor));
+    }
+
+    private Optional<String> postReport(OpenAdrObject report) throws IOException {
+        if (timeSource.getEpochMillis() < repostMillisByReportId.getOrDefault(report.getId(), 0L)) {
+            throw new IOException(
+                    "The server may still store reportName=%s, whose request timed out".formatted(report.getId()));
+        }
+        try {
+            return client.postReport(report.getDocument());
+        } catch (IOException e) {
+            if (!(e instanceof VtnClient.StatusException status)
+                    || status.statusCode == 502
+                    || status.statusCode == 504) {
+                repostMillisByReportId.put(report.getId(), timeSource.getEpochMillis() + REPOST_DELAY.toMillis());
+            }
+            throw e;
+        }
     }
 }

@@ -44,7 +44,7 @@ final class ServedEvents {
 
     /** @param isActiveOnly leaves out the events that have ended or were cancelled */
     Stream<OpenAdrObject> streamEvents(boolean isActiveOnly) {
-        long nowMillis = replica.getEpochMillis();
+        long nowMillis = replica.getEarliestEpochMillis();
         return store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> !event.hasOrigin() && isVisible(event))
                 .filter(event -> !isActiveOnly
@@ -139,6 +139,7 @@ final class ServedEvents {
     Set<String> findRegions(OpenAdrObject event) {
         return new TreeSet<>(dispatcher
                 .findActiveEvent(event.getLink())
+                .filter(active -> !active.getIsCancelled())
                 .map(active -> Maps.filterValues(active.getSharesMap(), share -> !EventTable.isClosed(share))
                         .keySet())
                 .orElse(Set.of()));
@@ -187,8 +188,8 @@ final class ServedEvents {
     private ProblemException createAbsenceProblem(String eventId) {
         return dispatcher
                 .findActiveEvent(dispatcher.recoverLink(eventId))
-                .filter(event ->
-                        !event.getIsCancelled() && replica.getEpochMillis() < EventTable.getHardEndMillis(event))
+                .filter(event -> !event.getIsCancelled()
+                        && replica.getEarliestEpochMillis() < EventTable.getHardEndMillis(event))
                 .map(event -> ProblemType.REFUSED.createException(
                         "event_id=%s is not a served OpenADR event, but has not ended; an operator must cancel it"
                                 .formatted(event.getEventId())))
@@ -215,8 +216,8 @@ final class ServedEvents {
                 .collect(Collectors.toCollection(TreeSet::new));
         state.getEvents()
                 .findEvent(link.getActiveEventId())
-                .ifPresent(active ->
-                        regions.addAll(EventDispatcher.findLapsedRegions(link, active, replica.getEpochMillis())));
+                .ifPresent(active -> regions.addAll(
+                        EventDispatcher.findLapsedRegions(link, active, replica.getEarliestEpochMillis())));
         return regions;
     }
 }

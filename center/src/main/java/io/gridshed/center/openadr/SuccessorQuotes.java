@@ -1,22 +1,35 @@
 package io.gridshed.center.openadr;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.EventRecordOrBuilder;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.dispatch.RoundSchedule;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Corrects the quotes for a dispatch event that follows others of its OpenADR event. They decide its shares. */
 final class SuccessorQuotes {
     private SuccessorQuotes() {}
 
-    /** A quote omits the devices that {@code previous} holds, unless the new event's priority is higher. */
+    /**
+     * A quote omits the devices that {@code previous} holds when the new event selects its own, unless the new event's
+     * priority is higher.
+     */
     static void addHeldCapacity(CreateEvent.Builder creation, EventRecord previous, long nowMillis) {
+        EventRecord event = creation.getEvent();
+        long selectionMillis =
+                RoundSchedule.getSelectionMillis(EventTable.createSpec(event, Share.getDefaultInstance()));
         if (nowMillis < previous.getStartMillis() - previous.getRampInMillis()
-                || nowMillis >= EventTable.getHardEndMillis(previous)
-                || creation.getEvent().getPriority() > previous.getPriority()) {
+                || Math.max(nowMillis, selectionMillis) >= EventTable.getHardEndMillis(previous)
+                || event.getPriority() > previous.getPriority()
+                || hasDisjointScope(previous, event)) {
             return;
         }
         double coveredFraction = Math.min(1, previous.getQuotedCapacityWatts() / previous.getTargetWatts());
@@ -29,26 +42,39 @@ final class SuccessorQuotes {
     }
 
     /**
-     * Gives each unreachable region the fraction of the target that it has in the replaced event. It goes on shedding
-     * that share, so no other region may take it over. A fraction of another scope's target means nothing, so there the
-     * region gets at most the watts that it sheds, and at most its fraction of the capacity.
+     * Keeps a share for each unreachable region that has cancelled an earlier event or may go on shedding for one, so that
+     * no other region takes it over. In the same scope that is its fraction of the target, as after an amend. A fraction
+     * of another scope's target means nothing, so there it is the watts that the region sheds.
      *
-     * @param earlierEvents oldest first; the last is the replaced event
+     * @param earlierEvents oldest first
+     * @param replacesLast whether the last of {@code earlierEvents} is cancelled with this creation
      */
-    static void keepUnreachableShares(CreateEvent.Builder creation, List<EventRecord> earlierEvents) {
+    static void keepUnreachableShares(
+            CreateEvent.Builder creation, List<EventRecord> earlierEvents, boolean replacesLast) {
         EventRecord replaced = earlierEvents.getLast();
         EventRecord.Builder event = creation.getEventBuilder();
-        boolean hasSameScope = event.getScope().equals(replaced.getScope())
-                && event.getNamedRegionsList().equals(replaced.getNamedRegionsList());
-        if (!hasSameScope && creation.getCapacityWattsCount() == 0) {
+        if (!(replacesLast && hasSameScope(event, replaced)) && creation.getCapacityWattsCount() == 0) {
             return;
         }
         Map<String, Double> fractions = new TreeMap<>();
         for (EventRecord earlier : earlierEvents) {
             for (String region : creation.getUnreachableRegionsList()) {
                 Share share = earlier.getSharesMap().get(region);
-                if (share != null && (share.getIsCancelledLocally() || earlier.equals(replaced))) {
-                    fractions.put(region, (double) share.getWatts() / earlier.getTargetWatts());
+                if (share == null) {
+                    continue;
+                }
+                boolean isReplaced = replacesLast && earlier.equals(replaced);
+                boolean missesChange =
+                        EventTable.isUndelivered(share) && event.getStartMillis() < share.getHardEndMillis();
+                if (share.getIsCancelledLocally() || isReplaced || missesChange) {
+                    double fraction = (double) share.getWatts()
+                            / (share.getIsCancelledLocally() || hasSameScope(event, earlier)
+                                    ? earlier.getTargetWatts()
+                                    : event.getTargetWatts());
+                    // A region sheds for the last event that it has confirmed, not for an undelivered replacement.
+                    if (share.getDeliveredRevision() > 0 || !fractions.containsKey(region)) {
+                        fractions.put(region, Math.min(1, fraction));
+                    }
                 }
             }
         }
@@ -56,13 +82,6 @@ final class SuccessorQuotes {
             return;
         }
         double reachableWatts = sumValues(creation.getCapacityWattsMap());
-        if (!hasSameScope) {
-            double earlierCapacityWatts = replaced.getQuotedCapacityWatts();
-            double capacityWatts = Math.max(1, reachableWatts + sumValues(fractions) * earlierCapacityWatts);
-            double scale = Math.min(
-                    (double) replaced.getTargetWatts() / event.getTargetWatts(), earlierCapacityWatts / capacityWatts);
-            fractions.replaceAll((_, fraction) -> fraction * scale);
-        }
         double reachableFraction = Math.max(0, 1 - sumValues(fractions));
         double totalWatts = Math.max(1, Math.max(reachableWatts, replaced.getQuotedCapacityWatts()));
         Map<String, Double> quotes = Map.copyOf(creation.getCapacityWattsMap());
@@ -74,6 +93,42 @@ final class SuccessorQuotes {
                 .toList();
         creation.clearUnreachableRegions().addAllUnreachableRegions(leftOutRegions);
         event.clearLeftOutRegions().addAllLeftOutRegions(leftOutRegions);
+    }
+
+    /**
+     * An amend scales the shares, so it would give a whole increase to unreachable regions that have kept the whole
+     * target. This gives it to the other regions, in equal parts.
+     */
+    static void assignIncrease(AmendEvent.Builder amend, EventRecord active) {
+        Map<String, Share> reachableShares = Maps.filterValues(
+                active.getSharesMap(), share -> share.getDeliveredRevision() > 0 && !EventTable.isClosed(share));
+        long increaseWatts = amend.getTargetWatts() - active.getTargetWatts();
+        if (increaseWatts > 0 && reachableShares.values().stream().allMatch(share -> share.getWatts() == 0)) {
+            reachableShares
+                    .keySet()
+                    .forEach(region -> amend.putShareWeights(region, (double) increaseWatts / reachableShares.size()));
+        }
+    }
+
+    /** Returns true only if no device is in the scope of both events. */
+    static boolean hasDisjointScope(EventRecord first, EventRecord second) {
+        return areDisjoint(first.getNamedRegionsList(), second.getNamedRegionsList())
+                || areDisjoint(
+                        first.getScope().getSubstationsList(), second.getScope().getSubstationsList())
+                || areDisjoint(
+                        first.getScope().getFeedersList(), second.getScope().getFeedersList())
+                || areDisjoint(
+                        first.getScope().getDeviceTypesList(), second.getScope().getDeviceTypesList());
+    }
+
+    /** An empty list of a scope matches every device. */
+    private static <T> boolean areDisjoint(List<T> first, List<T> second) {
+        return !first.isEmpty() && !second.isEmpty() && Collections.disjoint(first, Set.copyOf(second));
+    }
+
+    private static boolean hasSameScope(EventRecordOrBuilder first, EventRecord second) {
+        return first.getScope().equals(second.getScope())
+                && first.getNamedRegionsList().equals(second.getNamedRegionsList());
     }
 
     static double sumValues(Map<String, Double> valuesByRegion) {

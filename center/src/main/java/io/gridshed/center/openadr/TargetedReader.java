@@ -81,6 +81,24 @@ final class TargetedReader {
                 .map(event -> storedTargets.containsAll(getTargets(event)) ? setTargets(event, storedTargets) : event);
     }
 
+    /** Returns whether one request finds {@code stored} in the list, and not as a cancel. False if the request fails. */
+    static boolean isOnFirstPage(VtnClient client, OpenAdrObject stored) {
+        Multimap<String, String> query = LinkedHashMultimap.create();
+        query.put("programID", stored.getParentId());
+        query.put("active", "true");
+        query.putAll(
+                "targets", Iterables.limit(getTargets(Documents.readStoredDocument(stored)), MAX_TARGETS_PER_QUERY));
+        try {
+            return client.fetchFirstPage("/events", query)
+                    .valueStream()
+                    .anyMatch(event ->
+                            event.path("id").asText().equals(stored.getOrigin().getRemoteId())
+                                    && !Documents.isCancellation(event));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /**
      * Refuses an event of which the server may have hidden a target.
      *

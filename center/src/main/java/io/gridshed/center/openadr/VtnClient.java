@@ -103,6 +103,10 @@ final class VtnClient implements AutoCloseable {
         throw new IOException("GET %s lists more than %d characters".formatted(path, MAX_LIST_LENGTH));
     }
 
+    JsonNode fetchFirstPage(String path, Multimap<String, String> filters) throws IOException {
+        return parsePage(path, requestPage(path, filters, 0, Documents.PAGE_SIZE));
+    }
+
     /** Fails unless the server itself answers. A proxy without its backend may answer any request with 404. */
     void checkAvailability() throws IOException {
         parsePage("/programs", requestPage("/programs", LinkedHashMultimap.create(), 0, 1));

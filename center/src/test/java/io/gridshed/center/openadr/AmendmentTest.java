@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.center.EventCell;
 import io.gridshed.center.openadr.TestCenter.Response;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.operator.AmendRequest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
 class AmendmentTest {
@@ -104,7 +106,7 @@ class AmendmentTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"500, 400000, 100000", "100, 50000, 50000"})
+    @CsvSource({"500, 400000, 100000", "150, 50000, 100000", "100, 0, 100000"})
     void dispatchesAWidenedEventWhileItsFirstRegionIsCutOff(double kilowatts, long northWatts, long southWatts) {
         ObjectNode document = createDocument(100);
         document.putArray("targets").add("region:south");
@@ -210,6 +212,170 @@ class AmendmentTest {
 
         assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
         assertThat(center.sendGet("/events/" + eventId).status()).isEqualTo(404);
+    }
+
+    @Test
+    void showsAnOperatorsCancelToTheGridOperator() {
+        String eventId = createEvent(createDocument(500));
+
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+
+        Response response = center.sendGet("/events/" + eventId);
+        assertThat(response.getHeader("Gridshed-Regions")).isEmpty();
+        assertThat(response.getHeader("Gridshed-Revision")).isEqualTo("2");
+        assertThat(Documents.isCancellation(response.body())).isTrue();
+    }
+
+    @Test
+    void startsNoLaterRunAfterARegionsCancelAllInAGap() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createDocument(500, 0, 500, 0, 500));
+        center.secondRegion.setCutOff(true);
+        center.advanceMinutes(15);
+        center.awaitEvent(eventId + "-2", _ -> true);
+
+        south.cancelEvents("");
+        center.secondRegion.setCutOff(false);
+        center.advanceMinutes(25);
+
+        waitUntil().until(() -> center.secondRegion.events.containsKey(eventId + "-3"));
+        assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    @Test
+    void keepsARegionsCancelAllWhenAnEndedEventIsRestarted() {
+        EventCell south = center.attachCell(center.secondRegion);
+        center.secondRegion.setCutOff(true);
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(1);
+        south.cancelEvents("");
+        center.secondRegion.setCutOff(false);
+        center.advanceMinutes(15);
+
+        assertThat(replaceEvent(eventId, createDocument(500, 500)).getHeader("Gridshed-Regions"))
+                .isEqualTo("north");
+
+        assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    @Test
+    void restartsAnEventThatHadEndedBeforeARegionsCancelAll() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(15);
+        south.cancelEvents("");
+        center.advanceMinutes(1);
+
+        replaceEvent(eventId, createDocument(500, 500));
+
+        assertThat(south.listRunningEvents()).hasSize(1);
+    }
+
+    @Test
+    void keepsTheShareOfACutOffRegionThroughAnAmendmentToZeroAndBack() {
+        String eventId = createEvent(createDocument(500));
+        center.secondRegion.setCutOff(true);
+
+        center.sendRequest("PUT", "/events/" + eventId, createDocument(0));
+        center.sendRequest("PUT", "/events/" + eventId, createDocument(500));
+
+        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+                .isEqualTo(250_000);
+    }
+
+    @Test
+    void givesAnIncreaseToTheAddedRegionWhileTheFirstIsCutOff() {
+        String eventId = createEvent(createTargetedDocument(100, "region:south"));
+        center.secondRegion.setCutOff(true);
+        waitUntil()
+                .until(() -> center.sendRequest("PUT", "/events/" + eventId, createDocument(100))
+                        .body()
+                        .toString()
+                        .contains("regions=[south]"));
+
+        center.sendRequest("PUT", "/events/" + eventId, createDocument(500));
+
+        assertThat(center.awaitEvent(eventId + "-2", spec -> spec.getRevision() == 2)
+                        .getTargetWatts())
+                .isEqualTo(400_000);
+    }
+
+    @Test
+    @ExpectedToFail("Only the center applies steps")
+    void followsAStepInACutOffRegion() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createDocument(500, 100));
+        center.secondRegion.setCutOff(true);
+
+        center.advanceMinutes(10);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 50_000);
+
+        assertThat(south.listRunningEvents())
+                .extracting(EventSpec::getTargetWatts)
+                .containsExactly(50_000L);
+    }
+
+    @Test
+    void takesNoStepForOverByAnUncheckedClock() {
+        String eventId = createEvent(createDocument(500, 600));
+
+        center.uncheckedOffsetMillis = 900_000;
+        center.awaitRun("steps", "success");
+        assertThat(center.region.events.get(eventId).getTargetWatts()).isEqualTo(250_000);
+    }
+
+    @Test
+    void acknowledgesNoAmendmentWithoutEffectByAnUncheckedClock() {
+        String eventId = createEvent(createDocument(500));
+        center.uncheckedOffsetMillis = 7_200_000;
+
+        assertThat(center.sendRequest("PUT", "/events/" + eventId, createDocument(100))
+                        .status())
+                .isEqualTo(503);
+        assertThat(center.sendGet("/events?active=true").body()).hasSize(1);
+        assertThat(replaceEvent(eventId, createDocument(0)).status()).isEqualTo(200);
+
+        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+    }
+
+    @Test
+    void guardsATargetThatMovesToOtherDevices() {
+        String eventId = createEvent(createTargetedDocument(1500, "device_type:water_heater"));
+        setCapacityWatts(100_000);
+
+        assertThat(replaceEvent(eventId, createTargetedDocument(1500, "device_type:thermostat"))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void countsNoHeldCapacityTwiceForAStartAfterTheEnd() {
+        String eventId = createEvent(createDocument(1500));
+
+        assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 5000))
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    void listsABoundedNumberOfReplacedEventsAndHonorsACancelOfAnOmittedOne() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createDocument(500));
+        for (int priority = 1; priority <= 20; priority++) {
+            replaceEvent(eventId, createDocument(500).put("priority", priority));
+        }
+        assertThat(south.listRunningEvents().getFirst().getReplacedEventIdsCount())
+                .isEqualTo(16);
+
+        south.cancelEvents(eventId + "-5");
+
+        assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    private ObjectNode createTargetedDocument(double kilowatts, String target) {
+        ObjectNode document = createDocument(kilowatts);
+        document.putArray("targets").add(target);
+        return document;
     }
 
     private void setCapacityWatts(double watts) {

@@ -30,8 +30,13 @@ final class MockVtn implements Closeable {
     /** Left out of lists, as when pages shift. */
     final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
 
-    /** Requests whose method and path start with this take effect, and get status 500. */
+    /** Requests whose method and path start with this take effect, and get {@link #failureStatus}. */
     volatile String failingPrefix = "none";
+
+    volatile int failureStatus = 500;
+
+    /** Listed, but answered with 404 by identifier. */
+    final Set<String> deniedIds = ConcurrentHashMap.newKeySet();
 
     volatile String accessToken = "first";
 
@@ -91,7 +96,7 @@ final class MockVtn implements Closeable {
             boolean isFailing = operation.startsWith(failingPrefix);
             Object body = createBody(operation, exchange);
             int successStatus = operation.matches("GET /(vens|resources)") ? grantStatus : 200;
-            exchange.sendResponseHeaders(isFailing ? 500 : body == null ? 404 : successStatus, 0);
+            exchange.sendResponseHeaders(isFailing ? failureStatus : body == null ? 404 : successStatus, 0);
             exchange.getResponseBody().write(Documents.MAPPER.writeValueAsBytes(body));
         }
     }
@@ -113,7 +118,9 @@ final class MockVtn implements Closeable {
             }
             default -> {
                 JsonNode event = events.get(operation.substring("GET /events/".length()));
-                yield event == null ? null : hideTargets(event, List.of());
+                yield event == null || deniedIds.contains(event.get("id").asText())
+                        ? null
+                        : hideTargets(event, List.of());
             }
         };
     }

@@ -471,11 +471,61 @@ class PollingTest {
         assertThat(listActions(center)).contains("openadr_delete_event");
     }
 
+    @Test
+    void cancelsNoListedEventWhileThePollFails() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        server.grantStatus = 500;
+        center.awaitRun("poll", "failure");
+
+        server.deniedIds.add("e1");
+        for (int index = 0; index < 3; index++) {
+            center.awaitRun("cancels", "success");
+        }
+
+        assertThat(listActions(center)).containsExactly("openadr_create_event");
+    }
+
+    @Test
+    void followsADeletionByAnUncheckedClock() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.uncheckedOffsetMillis = 7_200_000;
+
+        server.events.clear();
+        center.awaitRun("poll", "success");
+
+        assertThat(listActions(center)).contains("openadr_delete_event");
+    }
+
+    @Test
+    void repeatsATimedOutReportOnlyAfterADelay() throws IOException {
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        server.failingPrefix = "POST /reports";
+        server.failureStatus = 504;
+        var postCount = new AtomicInteger();
+        server.beforeRequest = operation -> {
+            server.reports.clear();
+            postCount.addAndGet(operation.equals("POST /reports") ? 1 : 0);
+        };
+        TestCenter center = startCenter(server.getBaseUrl());
+        center.awaitEvent(EVENT_ID, _ -> true);
+
+        center.publishResult(EVENT_ID, ResultStage.FINAL, 1000);
+        center.awaitRun("reports", "failure");
+        assertThat(postCount).hasValue(1);
+
+        center.advanceMinutes(5);
+        waitUntil().until(() -> postCount.get() == 2);
+    }
+
     private static ObjectNode createTargetedDocument(String... targets) {
         return createEventDocument("p1", START, 500).set("targets", Documents.MAPPER.valueToTree(targets));
     }
 
-    private static double getRefusedCount(TestCenter center) {
+    static double getRefusedCount(TestCenter center) {
         return center.context
                 .metrics()
                 .get("gridshed.openadr.refused.events")

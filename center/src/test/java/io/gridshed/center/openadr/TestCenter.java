@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import io.gridshed.center.CenterSettings;
+import io.gridshed.center.EventCell;
 import io.gridshed.center.ScriptedRegion;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -54,6 +55,7 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -75,6 +77,9 @@ final class TestCenter implements Closeable {
     final ClusterDirectory directory;
     final NodeContext context;
     CenterServices services;
+
+    /** If positive, the center's clock is ahead by this much, and no region has checked it. */
+    volatile long uncheckedOffsetMillis;
 
     private final AtomicLong epochMillis = new AtomicLong(START.toEpochMilli());
     private final Map<String, List<ResultVersion>> versionsByEventId = new ConcurrentHashMap<>();
@@ -119,7 +124,12 @@ final class TestCenter implements Closeable {
         TimeSource clock = new TimeSource() {
             @Override
             public long getEpochMillis() {
-                return epochMillis.get();
+                return epochMillis.get() + uncheckedOffsetMillis;
+            }
+
+            @Override
+            public boolean isUnchecked() {
+                return uncheckedOffsetMillis > 0;
             }
 
             @Override
@@ -176,6 +186,13 @@ final class TestCenter implements Closeable {
         epochMillis.addAndGet(minutes * 60_000L);
     }
 
+    /** Makes a real state machine decide on the events of {@code scripted}. */
+    EventCell attachCell(ScriptedRegion scripted) {
+        var cell = new EventCell(epochMillis::get);
+        scripted.eventCell = cell;
+        return cell;
+    }
+
     /** Stops the node, and starts a successor that has only a snapshot of its state. */
     void failOver() throws IOException {
         leader.close();
@@ -218,6 +235,14 @@ final class TestCenter implements Closeable {
                 .counter();
         double runCount = runs.count();
         waitUntil().until(() -> runs.count() >= runCount + 2);
+    }
+
+    /** As {@link #awaitRun}, whatever the result is. */
+    void awaitAnyRun(String task) {
+        Collection<Counter> runs =
+                context.metrics().get("gridshed.openadr.runs").tag("task", task).counters();
+        double runCount = runs.stream().mapToDouble(Counter::count).sum();
+        waitUntil().until(() -> runs.stream().mapToDouble(Counter::count).sum() >= runCount + 2);
     }
 
     /** Creates a dispatch event without an OpenADR object, as a center has after a restore from an older backup. */

@@ -12,6 +12,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
+import io.gridshed.core.region.ReplacedEventIds;
 import io.gridshed.core.region.proto.EventSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -129,6 +130,10 @@ public final class EventTable {
         return Math.max(share.getAppliedRevision(), share.getLostCellRevision());
     }
 
+    static List<String> listReplacedIds(EventRecord event) {
+        return ReplacedEventIds.listAllIds(event.getReplacedEventIdsList(), event.getOmittedReplacedCount());
+    }
+
     public static EventSpec createSpec(EventRecord event, Share share) {
         return EventSpec.newBuilder()
                 .setEventId(event.getEventId())
@@ -143,6 +148,8 @@ public final class EventTable {
                 .setCommandLimitPercent(event.getCommandLimitPercent())
                 .setPriority(event.getPriority())
                 .addAllReplacedEventIds(event.getReplacedEventIdsList())
+                .setOmittedReplacedCount(event.getOmittedReplacedCount())
+                .addAllSeriesPeriods(event.getSeriesPeriodsList())
                 .setIsCancelled(event.getIsCancelled())
                 .setCancelRampMillis(event.getCancelRampMillis())
                 .build();
@@ -193,7 +200,7 @@ public final class EventTable {
                         region,
                         Share.newBuilder().setWatts(watts).setRevision(1).build()));
         // The shares are removed after the split, so that no region takes over the part of one that cancelled.
-        draft.getReplacedEventIdsList().stream()
+        listReplacedIds(draft).stream()
                 .flatMap(replacedId -> findEvent(replacedId).stream())
                 .flatMap(replaced ->
                         Maps.filterValues(replaced.getSharesMap(), Share::getIsCancelledLocally).keySet().stream())
@@ -253,7 +260,11 @@ public final class EventTable {
         // Every open share scales by the same factor, so that no region takes over the part of a closed one.
         long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
         long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
-        RegionShares.splitTarget(newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()))
+        RegionShares.splitTarget(
+                        newOpenWatts,
+                        Maps.transformEntries(
+                                openShares,
+                                (region, share) -> request.getShareWeightsOrDefault(region, 1.0 * share.getWatts())))
                 .forEach((region, watts) -> reviseShare(current, event, region, watts));
         return Decision.newBuilder().addEvents(putEvent(event.build())).build();
     }
@@ -273,7 +284,7 @@ public final class EventTable {
                 // The operator may not know yet that the event was replaced.
                 selected = events.values().stream()
                         .filter(event -> event.getEventId().equals(request.getEventId())
-                                || event.getReplacedEventIdsList().contains(request.getEventId()))
+                                || listReplacedIds(event).contains(request.getEventId()))
                         .toList();
             }
         }

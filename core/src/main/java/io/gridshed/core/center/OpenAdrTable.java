@@ -101,9 +101,15 @@ public final class OpenAdrTable {
                     || (namedId.isEmpty()
                             && link.getStepsList().stream().anyMatch(step -> earliestMillis < step.getEndMillis()));
             if (isSelected && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
+                // The modification time of a polled event is its server's.
+                long modifiedMillis = object.hasOrigin()
+                        ? object.getModifiedMillis()
+                        : Math.max(nowMillis, object.getModifiedMillis() + 1);
                 updateLink(
-                        object,
-                        builder -> builder.setIsCancelledByOperator(true).clearSteps());
+                        object.toBuilder().setModifiedMillis(modifiedMillis).build(),
+                        builder -> builder.setIsCancelledByOperator(true)
+                                .setRevision(link.getRevision() + 1)
+                                .clearSteps());
                 // A center that is restored from an earlier backup finds the cancel in the newest dispatch event.
                 link.getEventIdsList().reversed().stream().limit(1).forEach(selectedIds::add);
             }
@@ -136,6 +142,7 @@ public final class OpenAdrTable {
             events.findEvent(eventId)
                     .ifPresent(event -> records.add(events.cancelEvent(event, rampMillis, nowMillis).toBuilder()
                             .clearReplacedEventIds()
+                            .clearOmittedReplacedCount()
                             .build()));
         }
         return records;
@@ -165,6 +172,10 @@ public final class OpenAdrTable {
         return event.getReplacedEventIdsCount() == 0 ? event.getEventId() : event.getReplacedEventIds(0);
     }
 
+    private static int countReplacedEvents(EventRecord event) {
+        return event.getReplacedEventIdsCount() + event.getOmittedReplacedCount();
+    }
+
     /** Links each event of a backup to the dispatch events that have replaced its own since. Their steps are lost. */
     void recoverReplacements() {
         Map<String, EventRecord> newestByFirstId = new HashMap<>();
@@ -173,16 +184,16 @@ public final class OpenAdrTable {
                 newestByFirstId.merge(
                         event.getReplacedEventIds(0),
                         event,
-                        BinaryOperator.maxBy(Comparator.comparingInt(EventRecord::getReplacedEventIdsCount)));
+                        BinaryOperator.maxBy(Comparator.comparingInt(OpenAdrTable::countReplacedEvents)));
             }
         }
         for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
             EventRecord newest = newestByFirstId.get(object.getId());
             if (newest != null
-                    && newest.getReplacedEventIdsCount() >= object.getLink().getEventIdsCount()) {
+                    && countReplacedEvents(newest) >= object.getLink().getEventIdsCount()) {
                 EventLink.Builder link = object.getLink().toBuilder()
                         .clearEventIds()
-                        .addAllEventIds(newest.getReplacedEventIdsList())
+                        .addAllEventIds(EventTable.listReplacedIds(newest))
                         .addEventIds(newest.getEventId())
                         .setActiveEventId(newest.getEventId())
                         .clearSteps();

@@ -44,7 +44,8 @@ final class RecoveryRecords {
                     regions,
                     "",
                     "event " + event.getEventId(),
-                    SnapshotRecord.newBuilder().setEvent(event.toBuilder().clearReplacedEventIds()));
+                    SnapshotRecord.newBuilder()
+                            .setEvent(event.toBuilder().clearReplacedEventIds().clearOmittedReplacedCount()));
         }
         List<OpenAdrObject> objects = changedObjects.stream()
                 .filter(object -> object.getType() != OpenAdrObject.Type.TYPE_REPORT)

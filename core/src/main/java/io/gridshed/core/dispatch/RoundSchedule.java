@@ -48,7 +48,7 @@ public final class RoundSchedule {
     }
 
     /** Returns when the rounds of {@code spec} begin to select devices, apart from the lead of slow appliances. */
-    static long getSelectionMillis(EventSpec spec) {
+    public static long getSelectionMillis(EventSpec spec) {
         return CommandTimes.getPlannedBeginMillis(spec, 0) - SELECTION_LEAD_MILLIS;
     }
 

@@ -24,7 +24,7 @@ record ContinuedEvents(Set<String> eventIds, SortedMap<Long, RoaringBitmap> limi
         Set<String> eventIds = new HashSet<>();
         SortedMap<Long, RoaringBitmap> cohorts = new TreeMap<>();
         long startMillis = spec.getStartMillis();
-        for (String replacedId : spec.getReplacedEventIdsList().reversed()) {
+        for (String replacedId : ReplacedEventIds.listAllIds(spec).reversed()) {
             TrackedEvent replaced = events.findEvent(replacedId).orElse(null);
             if (replaced == null || !isContinuedAt(replaced.event(), startMillis)) {
                 break;

@@ -28,7 +28,7 @@ final class EventLifecycle {
         TrackedEvent tracked = data.events.findEvent(spec.getEventId()).orElse(null);
         if (spec.getIsCancelled()) {
             cancelEvent(spec, false);
-        } else if (tracked == null && spec.getReplacedEventIdsList().stream().anyMatch(data.auditLog::hasCancel)) {
+        } else if (tracked == null && data.auditLog.hasCancelOfPredecessor(spec)) {
             // The center created this replacement before it learned of the regional cancel.
             cancelEvent(spec.toBuilder().setIsCancelled(true).build(), true);
         } else if (tracked == null) {

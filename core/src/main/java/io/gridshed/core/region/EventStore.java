@@ -49,7 +49,9 @@ final class EventStore {
         return Stream.concat(
                         Stream.of(eventId),
                         findEvent(eventId).stream()
-                                .flatMap(tracked -> tracked.event().getSpec().getReplacedEventIdsList().stream()))
+                                .flatMap(tracked -> ReplacedEventIds.listAllIds(
+                                        tracked.event().getSpec())
+                                        .stream()))
                 .toList();
     }
 
@@ -59,7 +61,8 @@ final class EventStore {
                         Stream.of(eventId),
                         getUnfinishedEvents().stream()
                                 .map(tracked -> tracked.event().getSpec())
-                                .filter(spec -> spec.getReplacedEventIdsList().contains(eventId))
+                                .filter(spec ->
+                                        ReplacedEventIds.listAllIds(spec).contains(eventId))
                                 .map(EventSpec::getEventId))
                 .toList();
     }

@@ -78,6 +78,10 @@ final class LocalActionApplier {
             case CANCEL -> {
                 LocalCancel cancel = cancelEvents(action.getCancel());
                 record.getActionBuilder().setCancel(cancel);
+                // The cancel of a restore or a reset has no token, and its rebuild resumes the events that it omits.
+                record.setCoversLaterRuns(formatVersion >= 4
+                        && cancel.getIsForAllEvents()
+                        && !action.getTokenId().isEmpty());
                 if (formatVersion > 1) {
                     cancel.getEventIdsList()
                             .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.region.proto.TimePeriod;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** E2 replaces E1, and every restriction names E1. */
 class ReplacedEventTest {
@@ -50,6 +53,24 @@ class ReplacedEventTest {
         cancelLocally();
 
         assertThat(region.getCurtailedDevices()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"token, -1, 1, false", "token, 1, 2, true", "token, -2, -1, true", "'', -1, 1, true"})
+    void appliesAnOperatorsCancelAllToASeriesThatHadStepsLeft(
+            String tokenId, long startOffsetMillis, long endOffsetMillis, boolean isRunning) {
+        region.applyEntry(entry -> entry.setLocalAction(LocalAction.newBuilder()
+                .setRequestId("cancel")
+                .setTokenId(tokenId)
+                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true))));
+
+        region.deliverEvent(createSpec("E2", 1)
+                .addReplacedEventIds("E1")
+                .addSeriesPeriods(TimePeriod.newBuilder()
+                        .setStartMillis(region.nowMillis + startOffsetMillis)
+                        .setEndMillis(region.nowMillis + endOffsetMillis)));
+
+        assertThat(region.getEvent("E2").isRunning()).isEqualTo(isRunning);
     }
 
     private void deliverReplacement() {

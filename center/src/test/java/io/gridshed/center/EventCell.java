@@ -1,0 +1,94 @@
+package io.gridshed.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.server.region.proto.DeliverEventResponse;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A region's real state machine without devices, which takes the center's events and its own operator's cancels. */
+public final class EventCell {
+    private final LongSupplier clock;
+    private RegionStateMachine state = new RegionStateMachine();
+
+    public EventCell(LongSupplier clock) {
+        this.clock = clock;
+        applyEntry(entry -> entry.setInitializeCellId("cell"));
+        applyEntry(entry -> entry.setRegistryChange(RegistryChange.newBuilder()
+                .setCenterSequence(1)
+                .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1))));
+    }
+
+    /** @param eventId empty for {@code cancel-all} */
+    public synchronized void cancelEvents(String eventId) {
+        advanceTime();
+        applyEntry(entry -> entry.setLocalAction(LocalAction.newBuilder()
+                .setRequestId("cancel-" + state.getAppliedIndex())
+                .setTokenId("token")
+                .setCancel(
+                        eventId.isEmpty()
+                                ? LocalCancel.newBuilder().setIsForAllEvents(true)
+                                : LocalCancel.newBuilder().addEventIds(eventId))));
+    }
+
+    /** Returns the events that are scheduled or running. */
+    public synchronized List<EventSpec> listRunningEvents() {
+        advanceTime();
+        return state.getEvents().stream()
+                .filter(RegionEvent::isRunning)
+                .map(RegionEvent::getSpec)
+                .toList();
+    }
+
+    /** Returns the identifiers of the events that were not cancelled when the cell first had them. */
+    public synchronized List<String> listStartedEventIds() {
+        return state.getEvents().stream()
+                .filter(event -> !event.revisions().getFirst().spec().getIsCancelled())
+                .map(RegionEvent::getEventId)
+                .toList();
+    }
+
+    public synchronized void restartFromSnapshot() {
+        var restarted = new RegionStateMachine();
+        restarted.restoreSnapshot(state.captureSnapshot().iterator());
+        state = restarted;
+    }
+
+    synchronized DeliverEventResponse.Builder deliverEvent(EventSpec spec) {
+        advanceTime();
+        applyEntry(entry -> entry.setEventSpec(spec.toBuilder().clearFence()));
+        RegionEvent event = state.findEvent(spec.getEventId()).orElseThrow();
+        return DeliverEventResponse.newBuilder()
+                .setAppliedRevision(event.getEffectiveRevision())
+                .setIsCancelledLocally(event.isCancelledLocally())
+                .setCancelHardEndMillis(spec.getIsCancelled() ? event.getHardEndMillis() : 0);
+    }
+
+    synchronized List<LocalAuditRecord> listLocalActions(long afterSequence) {
+        return state.getAuditRecords(afterSequence, Integer.MAX_VALUE);
+    }
+
+    private void advanceTime() {
+        if (state.isWorkDue(clock.getAsLong())) {
+            applyEntry(ControlEntry.Builder::getAdvanceTimeBuilder);
+        }
+    }
+
+    private void applyEntry(Consumer<ControlEntry.Builder> setContent) {
+        ControlEntry.Builder entry = RegionStateMachine.createEntry(clock.getAsLong());
+        setContent.accept(entry);
+        assertThat(state.applyEntry(state.getAppliedIndex() + 1, entry.build()).getRejection())
+                .isEqualTo(Rejection.REJECTION_NONE);
+    }
+}

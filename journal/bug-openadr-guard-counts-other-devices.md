@@ -1,0 +1,13 @@
+# The capacity guard passed a replacement on capacity that it did not have
+
+**Found by** reading, in independent tests of the OpenADR and dispatch fixes. Both cases reproduced. A target of 1,500 kW moved to another device type with 200 kW of capacity, and 5,000 kW
+two hours later passed on a quote of 2,000 kW.
+
+**Cause.** The share that the replaced event holds was always added to the quote, also for other devices, and to a forecast that includes those devices.
+An unchanged target was not guarded in any scope.
+
+**Fix.** The share is added only if the scopes can overlap and the new event selects before the hard end of the old one. A target that moves to a disjoint scope is guarded as new.
+
+**Cost.** For scopes that overlap in part, the whole share still counts, which errs toward acceptance. A narrowing is a reduction, and stays unguarded.
+
+**Tests.** `AmendmentTest.guardsATargetThatMovesToOtherDevices` and `countsNoHeldCapacityTwiceForAStartAfterTheEnd`.

@@ -1,0 +1,11 @@
+# An event that an operator had cancelled was shown as in effect
+
+**Found by** an independent test of the clients. After `event cancel` at the center, `GET /events/ID` had the live period, revision 1 and both regions, with no device curtailed.
+
+**Cause.** The response tested only the grid operator's own cancel and the regions' cancels.
+
+**Fix.** The event has the period of a cancel, no regions, the next revision and a later modification time.
+
+**Cost.** None. A cancel from before the upgrade only empties `Gridshed-Regions`.
+
+**Test.** `AmendmentTest.showsAnOperatorsCancelToTheGridOperator`.
