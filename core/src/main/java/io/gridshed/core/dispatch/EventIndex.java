@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
@@ -46,6 +47,7 @@ final class EventIndex {
 
     private int indexedChangeCount;
     private long indexedBeginMillis;
+    private SortedMap<Long, RoaringBitmap> indexedCohorts = ImmutableSortedMap.of();
 
     EventIndex(EventDesign design, Strata strata) {
         this.design = design;
@@ -71,17 +73,19 @@ final class EventIndex {
     /** Takes in the changes of {@code event}, which must have selected a device, that are new since the last call. */
     void indexChanges(RegionEvent event, RegionState state, Duration roundInterval) {
         long beginMillis = CommandTimes.getPlannedBeginMillis(event);
-        // An earlier begin moves every duration limit.
-        if (stratumIndexes.length == 0 || beginMillis < indexedBeginMillis) {
+        SortedMap<Long, RoaringBitmap> cohorts = state.getLimitCohorts(event.getEventId());
+        // An earlier begin moves duration limits, and so does each confirmation of a later one.
+        if (stratumIndexes.length == 0 || beginMillis != indexedBeginMillis || hasMovedLimits(cohorts)) {
             allocateArrays();
             indexedChangeCount = 0;
         }
         indexedBeginMillis = beginMillis;
+        indexedCohorts = cohorts;
         var started = new RoaringBitmap();
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
             int beginSeconds =
-                    toSeconds(Math.max(change.timeMillis(), Math.min(change.notBeforeMillis(), beginMillis)));
+                    toSeconds(Math.max(change.timeMillis(), change.notBeforeMillis() == 0 ? 0 : beginMillis));
             RoaringBitmap added = RoaringBitmap.and(change.addedDevices(), strata.getCandidates());
             started.or(added);
             added.forEach((int deviceIndex) -> {
@@ -101,7 +105,16 @@ final class EventIndex {
                 lastChangeIndexes[slot] = indexedChangeCount;
             });
         }
-        indexLimits(started, state.getLimitCohorts(event.getEventId()), state, roundInterval.toMillis());
+        indexLimits(started, cohorts, state, roundInterval.toMillis());
+    }
+
+    /** Returns whether a device has left the cohort in which it was indexed. */
+    @SuppressWarnings("ReferenceEquality") // The bitmaps are immutable, so identity shows no change.
+    private boolean hasMovedLimits(SortedMap<Long, RoaringBitmap> cohorts) {
+        return indexedCohorts.entrySet().stream().anyMatch(indexed -> {
+            RoaringBitmap present = cohorts.get(indexed.getKey());
+            return present != indexed.getValue() && (present == null || !present.contains(indexed.getValue()));
+        });
     }
 
     /** Takes the limits from the state machine, since a device can inherit one from another event or region. */

@@ -2,6 +2,7 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventUsage;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -13,12 +14,12 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Finds the devices that have confirmed their release from an event before its curtailment could begin. */
+/** Finds the devices that have confirmed their release from an event, or its postponement, before its curtailment could begin. */
 public final class UsageWaivers {
     private UsageWaivers() {}
 
     /**
-     * Returns one entry per event with such devices.
+     * Returns the entries for the events with such devices.
      *
      * @param regionTimeMillis is read after the confirmations, so that none is newer than the entry states
      */
@@ -28,21 +29,29 @@ public final class UsageWaivers {
         var waivers = new ArrayList<UsageWaiverEntry>();
         for (RegionEvent event : state.getEvents()) {
             EventUsage usage = state.getUsage(event.getEventId());
-            if (usage.waivableDevices().isEmpty() || !usage.isBeforeBegin(regionTimeMillis.getAsLong())) {
-                continue;
-            }
-            RoaringBitmap confirmed = observations.filterConfirmedDevices(
-                    RoaringBitmap.andNot(usage.waivableDevices(), event.assignedDevices()));
+            long nowMillis = regionTimeMillis.getAsLong();
+            RoaringBitmap released =
+                    RoaringBitmap.andNot(usage.findUnstartedDevices(nowMillis), event.assignedDevices());
+            RoaringBitmap postponed = RoaringBitmap.and(
+                    usage.findUnstartedDevices(nowMillis, CommandTimes.getPlannedBeginMillis(event)),
+                    event.assignedDevices());
+            RoaringBitmap confirmed = observations.filterConfirmedDevices(RoaringBitmap.or(released, postponed));
             if (!confirmed.isEmpty()) {
-                waivers.add(UsageWaiverEntry.newBuilder()
-                        .setEventId(event.getEventId())
-                        .setDevices(Bitmaps.encodeBitmap(confirmed))
-                        .setObservedLogIndex(appliedIndex)
-                        .setObservedMillis(regionTimeMillis.getAsLong())
+                waivers.add(createWaiver(event.getEventId(), appliedIndex, regionTimeMillis)
+                        .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.and(confirmed, released)))
+                        .setPostponedDevices(Bitmaps.encodeBitmap(RoaringBitmap.and(confirmed, postponed)))
                         .build());
             }
         }
         return waivers;
+    }
+
+    private static UsageWaiverEntry.Builder createWaiver(
+            String eventId, long appliedIndex, LongSupplier regionTimeMillis) {
+        return UsageWaiverEntry.newBuilder()
+                .setEventId(eventId)
+                .setObservedLogIndex(appliedIndex)
+                .setObservedMillis(regionTimeMillis.getAsLong());
     }
 
     /** Returns whether a waiver could still change one of {@code records}. */
@@ -62,6 +71,7 @@ public final class UsageWaivers {
                 reduced.setSeasonEventCount(Math.max(0, reduced.getSeasonEventCount() - 1))
                         .setLastReleaseMillis(
                                 Math.min(reduced.getLastReleaseMillis(), charge.getPreviousReleaseMillis()));
+
             } else {
                 reduced.addEventCharges(charge);
             }

@@ -142,6 +142,16 @@ final class Eligibility {
                     // The holder will have finished, and the rest counts from then.
                     || holder.getHardEndMillis() + restMillis < timeMillis;
         }
+        // A postponement interrupts a curtailment, so a device that had begun cannot be taken without a break.
+        if (data.shadows.getShadow(deviceIndex).getNotBeforeMillis() > timeMillis
+                && data.events
+                                .findEvent(holder.getEventId())
+                                .orElseThrow()
+                                .usage()
+                                .getBeginMillis(deviceIndex)
+                        <= timeMillis) {
+            return false;
+        }
         long sendMillis =
                 Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);
         return hasHigherPriority && sendMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis() < endMillis;

@@ -6,6 +6,7 @@ import static io.gridshed.core.format.Bitmaps.encodeBitmap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import io.gridshed.core.region.proto.BeginCohort;
 import io.gridshed.core.region.proto.LimitCohort;
 import io.gridshed.core.region.proto.StoredChange;
 import io.gridshed.core.region.proto.StoredEvent;
@@ -28,6 +29,10 @@ final class EventCodec {
                 .setWaivableBeginMillis(tracked.usage().beginMillis())
                 .setWaivedDevices(encodeBitmap(tracked.usage().waivedDevices()))
                 .setSchedule(tracked.schedule());
+        tracked.usage()
+                .beginCohorts()
+                .forEach((beginMillis, devices) -> stored.addBeginCohorts(
+                        BeginCohort.newBuilder().setBeginMillis(beginMillis).setDevices(encodeBitmap(devices))));
         event.revisions().forEach(revision -> stored.addRevisions(encodeRevision(revision)));
         event.changes().forEach(change -> stored.addChanges(encodeChange(change)));
         int changeIndex = 0;
@@ -78,7 +83,12 @@ final class EventCodec {
         var usage = new EventUsage(
                 decodeBitmap(stored.getWaivableDevices()),
                 stored.getWaivableBeginMillis(),
-                decodeBitmap(stored.getWaivedDevices()));
+                decodeBitmap(stored.getWaivedDevices()),
+                stored.getBeginCohortsList().stream()
+                        .collect(ImmutableSortedMap.toImmutableSortedMap(
+                                Long::compare,
+                                BeginCohort::getBeginMillis,
+                                cohort -> decodeBitmap(cohort.getDevices()))));
         return new TrackedEvent(event, stored.getSchedule(), cohorts.buildOrThrow(), usage);
     }
 

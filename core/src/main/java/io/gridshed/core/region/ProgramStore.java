@@ -9,6 +9,8 @@ import io.gridshed.core.region.proto.StoredProgram;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -35,6 +37,21 @@ final class ProgramStore {
         programs.forEach((name, stored) -> devices.findNameValues(DeviceField.PROGRAM, List.of(name))
                 .forEach((int value) -> index.put(value, stored.getProgram())));
         return index;
+    }
+
+    /** Groups {@code members} by the end of a curtailment from {@code beginMillis} that lasts their program's whole limit. */
+    Map<Long, RoaringBitmap> groupByLimitEnd(RoaringBitmap members, long beginMillis) {
+        Int2ObjectMap<Program> index = indexProgramsByValue();
+        Map<Long, RoaringBitmap> cohorts = new TreeMap<>();
+        members.forEach((int deviceIndex) -> {
+            long durationMillis = index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
+                    .getMaxEventDurationMillis();
+            cohorts.computeIfAbsent(
+                            durationMillis == 0 ? RoundApplier.NO_LIMIT : beginMillis + durationMillis,
+                            _ -> new RoaringBitmap())
+                    .add(deviceIndex);
+        });
+        return cohorts;
     }
 
     /** Returns the start of the season that the program's counts are of, or 0 if none has begun. */

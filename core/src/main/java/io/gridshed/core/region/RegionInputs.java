@@ -122,6 +122,7 @@ public final class RegionInputs {
             case USAGE_WAIVER -> {
                 checkTime("observed_millis", entry.getUsageWaiver().getObservedMillis());
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getDevices());
+                Bitmaps.decodeBitmap(entry.getUsageWaiver().getPostponedDevices());
             }
             case ADVANCE_TIME, RESET_TIME, FRAGMENT, IS_SEND_WINDOW_LONG -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
@@ -199,6 +200,7 @@ public final class RegionInputs {
     }
 
     private static void checkTransferRecord(TransferRecord record) {
+
         checkDeviceRecord(record.getDevice());
         checkTime("transfer_millis", record.getTransferMillis());
         checkTime("last_release_millis", record.getLastReleaseMillis());

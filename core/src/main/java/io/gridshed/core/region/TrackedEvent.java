@@ -89,6 +89,19 @@ record TrackedEvent(
         return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged), usage);
     }
 
+    /** Replaces the duration limits of the devices in {@code cohorts}. */
+    TrackedEvent withReplacedLimits(Map<Long, RoaringBitmap> cohorts) {
+        RoaringBitmap replaced = RoaringBitmap.or(cohorts.values().iterator());
+        SortedMap<Long, RoaringBitmap> kept =
+                Maps.transformValues(limitCohorts, devices -> RoaringBitmap.andNot(devices, replaced));
+        return new TrackedEvent(
+                        event,
+                        schedule,
+                        ImmutableSortedMap.copyOfSorted(Maps.filterValues(kept, devices -> !devices.isEmpty())),
+                        usage)
+                .withLimitCohorts(cohorts);
+    }
+
     /** The duration limit of a waived device counts from its next selection. */
     TrackedEvent withUsage(EventUsage newUsage) {
         SortedMap<Long, RoaringBitmap> cohorts = newUsage.waivedDevices().isEmpty()
@@ -98,7 +111,7 @@ record TrackedEvent(
         return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(cohorts), newUsage);
     }
 
-    /** Returns the event with every duration limit reached {@code advanceMillis} earlier. */
+    /** Returns the event with every duration limit reached {@code advanceMillis} earlier, as up to format version 3. */
     TrackedEvent withAdvancedLimits(long advanceMillis) {
         ImmutableSortedMap.Builder<Long, RoaringBitmap> advanced = ImmutableSortedMap.naturalOrder();
         limitCohorts.forEach((limitEndMillis, devices) -> advanced.put(limitEndMillis - advanceMillis, devices));

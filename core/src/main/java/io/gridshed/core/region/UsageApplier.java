@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.EventCharge;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Map;
@@ -48,7 +49,7 @@ final class UsageApplier {
                 }
             });
         }
-        return tracked.usage().withAdditions(added, charged, notBeforeMillis, context.timeMillis());
+        return tracked.usage().withAdditions(added, charged, notBeforeMillis, context);
     }
 
     /** A waiver must not undo the rest that follows the curtailment from which an event takes the device. */
@@ -59,7 +60,7 @@ final class UsageApplier {
                     .findEvent(data.shadows.getShadow(deviceIndex).getEventId())
                     .orElseThrow()
                     .usage();
-            if (holder.waivableDevices().contains(deviceIndex) && notBeforeMillis <= holder.beginMillis()) {
+            if (notBeforeMillis <= holder.getBeginMillis(deviceIndex)) {
                 // A confirmation in time for this event is in time for the holder, which has saved the earlier release.
                 return;
             }
@@ -94,12 +95,12 @@ final class UsageApplier {
                     .withLimitCohorts(Map.of(RoundApplier.NO_LIMIT, tracked.findChargedDevices()))
                     .limitCohorts();
         }
+
         RoaringBitmap remaining = leaving.clone();
         cohorts.forEach((limitEndMillis, devices) -> {
             for (int deviceIndex : RoaringBitmap.and(remaining, devices)) {
                 var charge = EventCharge.newBuilder().setEventId(eventId).setLimitEndMillis(limitEndMillis);
-                if (usage.isBeforeBegin(context.timeMillis())
-                        && usage.waivableDevices().contains(deviceIndex)) {
+                if (EventUsage.isBeforeBegin(context.timeMillis(), usage.getBeginMillis(deviceIndex))) {
                     DeviceField field = isLastCommandedBy(deviceIndex, eventId)
                             ? DeviceField.PREVIOUS_RELEASE_SECONDS
                             : DeviceField.LAST_RELEASE_SECONDS;
@@ -118,16 +119,15 @@ final class UsageApplier {
 
     ControlResult applyWaiver(UsageWaiverEntry waiver) {
         TrackedEvent tracked = data.events.findEvent(waiver.getEventId()).orElse(null);
+
         if (tracked == null) {
             return context.createRejection(
                     Rejection.REJECTION_UNKNOWN_EVENT,
                     "Cannot waive usage: event_id=" + waiver.getEventId() + " is unknown");
         }
-        if (!tracked.usage().isBeforeBegin(waiver.getObservedMillis())) {
-            return context.createResult().build();
-        }
         RoaringBitmap waived = RoaringBitmap.and(
-                Bitmaps.decodeBitmap(waiver.getDevices()), tracked.usage().waivableDevices());
+                Bitmaps.decodeBitmap(waiver.getDevices()),
+                tracked.usage().findUnstartedDevices(waiver.getObservedMillis()));
         waived.andNot(tracked.event().assignedDevices());
         long firstAdditionMillis = Long.MAX_VALUE;
         for (AssignmentChange change : tracked.event().changes()) {
@@ -138,8 +138,35 @@ final class UsageApplier {
             }
         }
         refundDevices(waived, waiver.getEventId(), firstAdditionMillis);
-        data.events.putEvent(tracked.withUsage(tracked.usage().withWaiver(waived)));
+        data.events.putEvent(postponeDevices(tracked.withUsage(tracked.usage().withWaiver(waived)), waiver));
         return context.createResult().setUpdatedCount(waived.getCardinality()).build();
+    }
+
+    /** Moves the earliest begin, and the duration limit, of the devices that have confirmed a postponement before they began. */
+    private TrackedEvent postponeDevices(TrackedEvent tracked, UsageWaiverEntry waiver) {
+        long beginMillis = CommandTimes.getPlannedBeginMillis(tracked.event());
+        RoaringBitmap postponed = Bitmaps.filterBitmap(
+                RoaringBitmap.and(
+                        Bitmaps.decodeBitmap(waiver.getPostponedDevices()),
+                        tracked.usage().findUnstartedDevices(waiver.getObservedMillis(), beginMillis)),
+                deviceIndex -> {
+                    Shadow shadow = data.shadows.getShadow(deviceIndex);
+                    return tracked.event().assignedDevices().contains(deviceIndex)
+                            && shadow.getNotBeforeMillis() == beginMillis
+                            && shadow.getCommandIndex() <= waiver.getObservedLogIndex();
+                });
+        if (postponed.isEmpty()) {
+            return tracked;
+        }
+        Map<Long, RoaringBitmap> cohorts = data.programs.groupByLimitEnd(
+                RoaringBitmap.and(postponed, tracked.findExhaustedDevices(RoundApplier.NO_LIMIT)), beginMillis);
+        cohorts.remove(RoundApplier.NO_LIMIT);
+        cohorts.forEach((limitEndMillis, devices) -> data.shadows.reissueCommands(
+                devices,
+                shadow -> context.numberAsCommand(shadow.toBuilder())
+                        .setLimitEndMillis(limitEndMillis)
+                        .build()));
+        return tracked.withReplacedLimits(cohorts).withUsage(tracked.usage().withBegin(postponed, beginMillis));
     }
 
     /** Lowers each release time after {@code resetMillis} to it, so that no rest counts from a wrong time. */
@@ -173,7 +200,7 @@ final class UsageApplier {
         return data.shadows.getShadow(deviceIndex).getEventId().equals(eventId);
     }
 
-    private void changeEventCount(int deviceIndex, int difference) {
+    void changeEventCount(int deviceIndex, int difference) {
         data.devices.setValue(
                 DeviceField.SEASON_EVENT_COUNT,
                 deviceIndex,

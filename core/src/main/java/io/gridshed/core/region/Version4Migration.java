@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
@@ -23,7 +24,7 @@ final class Version4Migration {
         for (RegionEvent event : data.events.getEvents()) {
             TrackedEvent tracked = data.events.findEvent(event.getEventId()).orElseThrow();
             data.events.putEvent(tracked.withUsage(
-                    new EventUsage(new RoaringBitmap(), 0, tracked.usage().waivedDevices())));
+                    new EventUsage(new RoaringBitmap(), 0, tracked.usage().waivedDevices(), ImmutableSortedMap.of())));
         }
         data.events.publishEvents();
         for (int deviceIndex = 0; deviceIndex < data.registry.getDeviceCount(); deviceIndex++) {

@@ -80,6 +80,20 @@ class TargetHoldTest {
     }
 
     @Test
+    void keepsItsDevicesForTheirWholeDurationLimitAfterAPostponement() {
+        enrollDevices(200);
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(200_000));
+        EventSpec.Builder spec = region.createSpec("E1", 50, 50).setStartMillis(region.nowMillis + 50_000);
+        region.dispatchEvent(spec);
+        region.dispatchEvent(spec.setRevision(2).setStartMillis(region.nowMillis + 200_000));
+        runRounds(1, 200);
+        region.commitWaivers();
+
+        assertThat(runRounds(33, 200).subList(18, 33)).containsOnly(50);
+        assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(50);
+    }
+
+    @Test
     void rotatesNoDeviceEarlyAfterARaisedDurationLimitAndAChangeOfLeader() {
         enrollDevices(1000);
         putProgram(Program.newBuilder().setMaxEventDurationMillis(1_200_000));

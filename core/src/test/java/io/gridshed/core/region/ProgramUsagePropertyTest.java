@@ -187,10 +187,10 @@ class ProgramUsagePropertyTest {
         private void applyWaivers(RegionFixture region) {
             for (String eventId : specs.keySet()) {
                 EventUsage usage = region.state.getUsage(eventId);
-                if (!usage.waivableDevices().isEmpty() && usage.isBeforeBegin(nowMillis)) {
+                if (!usage.findUnstartedDevices(nowMillis).isEmpty()) {
                     region.applyEntry(entry -> entry.setUsageWaiver(UsageWaiverEntry.newBuilder()
                             .setEventId(eventId)
-                            .setDevices(Bitmaps.encodeBitmap(usage.waivableDevices()))
+                            .setDevices(Bitmaps.encodeBitmap(usage.findUnstartedDevices(nowMillis)))
                             .setObservedLogIndex(region.state.getAppliedIndex())
                             .setObservedMillis(nowMillis)));
                 }

@@ -74,6 +74,58 @@ class UsageWaiverTest {
                 .forEach(waiver -> south.applyEntry(entry -> entry.setUsageWaiver(waiver)));
 
         assertThat(south.state.getRegistry().getSeasonEventCount(0)).isZero();
+        assertThat(south.state.getRegistry().getLastReleaseMillis(0)).isZero();
+    }
+
+    @Test
+    void countsTheDurationLimitFromAPostponedBeginOnlyForTheDeviceThatConfirmedIt() {
+        for (int minutes = 1; minutes <= 2; minutes++) {
+            region.deliverEvent(createSpec("E1", 1 + minutes).setStartMillis(BEGIN_MILLIS + minutes * MINUTE_MILLIS));
+            confirmState(0);
+            planWaivers().forEach(this::applyWaiver);
+            region.advanceTo(BEGIN_MILLIS + 30_000);
+            region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
+        }
+
+        assertThat(region.getDesiredState(0).expiresAtMillis())
+                .isEqualTo(BEGIN_MILLIS + 2 * MINUTE_MILLIS + LIMIT_MILLIS);
+        assertThat(region.getDesiredState(1).expiresAtMillis()).isEqualTo(BEGIN_MILLIS + LIMIT_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Undoing a postponement shortens the limit of a device that confirmed neither amend",
+            withExceptions = AssertionError.class)
+    void keepsTheDurationLimitThroughAPostponementThatIsUndone() {
+        region.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS + MINUTE_MILLIS));
+        confirmState(0);
+        planWaivers().forEach(this::applyWaiver);
+        region.deliverEvent(createSpec("E1", 3).setStartMillis(BEGIN_MILLIS));
+
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(BEGIN_MILLIS + LIMIT_MILLIS);
+        assertThat(region.getDesiredState(1).expiresAtMillis()).isEqualTo(BEGIN_MILLIS + LIMIT_MILLIS);
+    }
+
+    @Test
+    void keepsTheRestOfDeviceThatIsTakenAfterItsCurtailmentHasEnded() {
+        region.applyChange(change -> change.setPutProgram(Program.newBuilder().setName("standard")));
+        region.deliverEvent(createSpec("running", 1)
+                .setPriority(-1)
+                .setEndMillis(START_MILLIS + 1000)
+                .setRestoreWindowMillis(MINUTE_MILLIS));
+        region.addDevices("running", 2);
+        long endMillis = region.state.getShadows().getCurtailmentEndMillis(2);
+        region.advanceTo(endMillis);
+        assertThat(region.getEvent("running").assignedDevices()).containsExactly(2);
+        addDevices(BEGIN_MILLIS, 2);
+        region.advanceBy(Duration.ofMinutes(1));
+        cancelEvent();
+        confirmState(2);
+
+        planWaivers().forEach(this::applyWaiver);
+
+        assertThat(region.state.getRegistry().getSeasonEventCount(2)).isEqualTo(1);
+        assertThat(region.state.getRegistry().getLastReleaseMillis(2)).isEqualTo(1000 * Math.ceilDiv(endMillis, 1000));
     }
 
     @Test

@@ -1,0 +1,25 @@
+# Leads on the target and program limits
+
+Suspicions from reviews and independent tests, and what became of each.
+
+| Lead | Outcome |
+|---|---|
+| A share that the center lowers overrides the minimum on time | True by reading, and [intended](bug-rebalancing-drains-region.md): the other regions add their part at once. The large-decrease defect that it could start is [fixed](bug-large-decrease-curtails-again.md) |
+| Rounds add devices until the last second | Fixed: `TargetHoldTest.addsNoDeviceInTheLastSecondsOfAnEvent` |
+| A scheduled event inherits a limit that ends before it begins | Fixed: a scheduled round takes no curtailed device (`ProgramUsageTest.leavesACurtailedDeviceWithItsEventUntilTheScheduledOneBegins`) |
+| A ramp longer than the lease lets a higher priority skip the rest | [Fixed](bug-cancel-ramp-cut-by-lease.md): ramps end within the lease |
+| A priority of 51 to 89 gets no device on a fully used feeder | Reproduced and [fixed](bug-fully-used-feeder.md) |
+| An amend that repeats the start needs `confirm` | [Fixed](bug-amend-repeats-start.md) |
+| A moved device keeps its feeder | [Refuted as a defect](leads-of-registry.md) |
+| A lower target releases nothing while the shed is unknown | Fixed: `TargetHoldTest.releasesReachableDevicesForALowerTargetWhileTheShedIsUnknown` |
+| A move followed by an OpenADR replacement restarts the duration limit | Fixed: `ProgramUsageTest.keepsTheDurationLimitAndTheChargeOfAMovedDeviceThroughAReplacement` |
+| A moved device loses its count through a program with a later season start | Reproduced, open |
+| A raised duration limit and a failover rotate devices early | Reproduced and [fixed](bug-raised-limit-rotates-early.md) |
+| A season start that reaches a cut-off region late erases counts | Refuted: a test of it passed without a change |
+| A reset of region time keeps a season that the wrong time began | [Fixed](bug-unconfirmed-time-starts-season.md) |
+| After a region's restore, its share of a running event falls to 0 | Reproduced with the planner, and no missed target. A first round before any report has no capacity, so the other regions deliver the share at once. It returns when they are short: `TargetHoldTest.returnsShareToARegionWhoseFirstRoundPrecededItsReportsOnceAnotherRegionIsShort` |
+| Two scheduled events count the same busy devices | Reproduced, open: `TargetHoldTest.showsTheShortfallOfTwoScheduledEventsThatNeedTheSameBusyDevices`. A fix needs reservations across scopes, which no quote has. No limit is affected |
+| An OpenADR successor's quote counts its predecessor's devices twice | Open, true by reading if the successor selects after the predecessor's hard end. It skews the first shares, which rebalancing corrects |
+| The cell is down at a handover | Open, not run. By reading, deferred additions stay pending until devices report. Under a program with a rest, a round that is over 10 s late leaves the devices whose curtailment ends at the start to their rest |
+| The cost of the scans for busy devices and forecasts at 1M devices | Open, not measured |
+| The test of a displaced device's rest covered only format version 3 | Restored: `UsageWaiverTest.keepsTheRestOfDeviceThatIsTakenAfterItsCurtailmentHasEnded` asserts the release time in version 4. That version refuses the displacement of the older test, which [stopped the running event's shed](../docs/selection.md#overlapping-events) |
