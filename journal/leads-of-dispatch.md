@@ -13,9 +13,9 @@ Suspicions from reviews and independent tests, and what became of each.
 | A moved device keeps its feeder | [Refuted as a defect](leads-of-registry.md) |
 | A lower target releases nothing while the shed is unknown | Fixed: `TargetHoldTest.releasesReachableDevicesForALowerTargetWhileTheShedIsUnknown` |
 | A move followed by an OpenADR replacement restarts the duration limit | Fixed: `ProgramUsageTest.keepsTheDurationLimitAndTheChargeOfAMovedDeviceThroughAReplacement` |
-| A moved device loses its count through a program with a later season start | Reproduced, open |
+| A moved device loses its count through a program with a later season start | Reproduced and fixed: `ProgramUsageTest.keepsTheCountOfAMovedDeviceThroughAProgramWithALaterSeasonStart` |
 | A raised duration limit and a failover rotate devices early | Reproduced and [fixed](bug-raised-limit-rotates-early.md) |
-| A season start that reaches a cut-off region late erases counts | Refuted: a test of it passed without a change |
+| A season start that reaches a cut-off region late erases counts | Refuted: `ProgramUsageTest.countsTheEventsSinceASeasonStartThatArrivesLate` passed without a change |
 | A reset of region time keeps a season that the wrong time began | [Fixed](bug-unconfirmed-time-starts-season.md) |
 | After a region's restore, its share of a running event falls to 0 | Reproduced with the planner, and no missed target. A first round before any report has no capacity, so the other regions deliver the share at once. It returns when they are short: `TargetHoldTest.returnsShareToARegionWhoseFirstRoundPrecededItsReportsOnceAnotherRegionIsShort` |
 | Two scheduled events count the same busy devices | Reproduced, open: `TargetHoldTest.showsTheShortfallOfTwoScheduledEventsThatNeedTheSameBusyDevices`. A fix needs reservations across scopes, which no quote has. No limit is affected |

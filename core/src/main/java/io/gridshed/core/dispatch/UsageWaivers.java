@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventDateLists;
 import io.gridshed.core.region.EventUsage;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -19,7 +20,7 @@ public final class UsageWaivers {
     private UsageWaivers() {}
 
     /**
-     * Returns the entries for the events with such devices.
+     * Returns the entries for the events with such devices. Adopted devices have entries of their own.
      *
      * @param regionTimeMillis is read after the confirmations, so that none is newer than the entry states
      */
@@ -43,6 +44,14 @@ public final class UsageWaivers {
                         .build());
             }
         }
+        state.findUnstartedAdoptedDevices(regionTimeMillis.getAsLong()).forEach((eventId, adopted) -> {
+            RoaringBitmap confirmed = observations.filterConfirmedDevices(adopted);
+            if (!confirmed.isEmpty()) {
+                waivers.add(createWaiver(eventId, appliedIndex, regionTimeMillis)
+                        .setAdoptedDevices(Bitmaps.encodeBitmap(confirmed))
+                        .build());
+            }
+        });
         return waivers;
     }
 
@@ -71,7 +80,9 @@ public final class UsageWaivers {
                 reduced.setSeasonEventCount(Math.max(0, reduced.getSeasonEventCount() - 1))
                         .setLastReleaseMillis(
                                 Math.min(reduced.getLastReleaseMillis(), charge.getPreviousReleaseMillis()));
-
+                if (reduced.hasEventDates()) {
+                    reduced.setEventDates(EventDateLists.removeEvent(reduced.getEventDates(), charge.getEventId()));
+                }
             } else {
                 reduced.addEventCharges(charge);
             }

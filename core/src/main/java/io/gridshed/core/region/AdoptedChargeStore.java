@@ -8,6 +8,7 @@ import io.gridshed.core.region.proto.AdoptedCharges;
 import io.gridshed.core.region.proto.EventCharge;
 import io.gridshed.core.region.proto.LimitCohort;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.WaivableCharge;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -57,13 +58,52 @@ final class AdoptedChargeStore {
         var updated = new TreeMap<String, AdoptedCharges>(Maps.filterValues(
                 chargesByEventId, stored -> timeMillis - stored.getAdoptionMillis() < RETENTION.toMillis()));
         cohortsByEventId.forEach((eventId, cohorts) -> {
-            var stored = AdoptedCharges.newBuilder().setEventId(eventId).setAdoptionMillis(timeMillis);
-            cohorts.forEach((limitEndMillis, devices) -> stored.addCohorts(LimitCohort.newBuilder()
-                    .setLimitEndMillis(limitEndMillis)
-                    .setDevices(Bitmaps.encodeBitmap(devices))));
-            updated.put(eventId, stored.build());
+            SortedMap<Integer, EventCharge> waivable = getWaivableCharges(eventId);
+            chargesByDevice.forEach((deviceIndex, charges) -> {
+                waivable.remove(deviceIndex);
+                charges.stream()
+                        .filter(charge -> charge.getEventId().equals(eventId))
+                        .forEach(charge -> waivable.put(deviceIndex, charge));
+            });
+            waivable.values().removeIf(charge -> charge.getBeginMillis() <= timeMillis);
+            updated.put(eventId, encodeCharges(eventId, timeMillis, cohorts, waivable));
         });
         chargesByEventId = ImmutableSortedMap.copyOfSorted(updated);
+    }
+
+    /** Returns a new map of the charges with a {@code begin_millis}, by device index. */
+    SortedMap<Integer, EventCharge> getWaivableCharges(String eventId) {
+        var charges = new TreeMap<Integer, EventCharge>();
+        chargesByEventId
+                .getOrDefault(eventId, AdoptedCharges.getDefaultInstance())
+                .getWaivableChargesList()
+                .forEach(waivable -> charges.put(waivable.getDeviceIndex(), waivable.getCharge()));
+        return charges;
+    }
+
+    void removeCharges(String eventId, RoaringBitmap devices) {
+        var updated = new TreeMap<String, AdoptedCharges>(chargesByEventId);
+        updated.computeIfPresent(
+                eventId,
+                (_, stored) -> encodeCharges(
+                        eventId,
+                        stored.getAdoptionMillis(),
+                        Maps.transformValues(getLimitCohorts(eventId), cohort -> RoaringBitmap.andNot(cohort, devices)),
+                        Maps.filterKeys(getWaivableCharges(eventId), deviceIndex -> !devices.contains(deviceIndex))));
+        chargesByEventId = ImmutableSortedMap.copyOfSorted(updated);
+    }
+
+    private static AdoptedCharges encodeCharges(
+            String eventId,
+            long adoptionMillis,
+            SortedMap<Long, RoaringBitmap> cohorts,
+            SortedMap<Integer, EventCharge> waivable) {
+        var stored = AdoptedCharges.newBuilder().setEventId(eventId).setAdoptionMillis(adoptionMillis);
+        cohorts.forEach((limitEndMillis, devices) -> stored.addCohorts(
+                LimitCohort.newBuilder().setLimitEndMillis(limitEndMillis).setDevices(Bitmaps.encodeBitmap(devices))));
+        waivable.forEach((deviceIndex, charge) -> stored.addWaivableCharges(
+                WaivableCharge.newBuilder().setDeviceIndex(deviceIndex).setCharge(charge)));
+        return stored.build();
     }
 
     void restoreCharges(AdoptedCharges stored) {

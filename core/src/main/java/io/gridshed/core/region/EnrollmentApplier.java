@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventCharge;
+import io.gridshed.core.region.proto.EventDates;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.RedirectDevices;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Changes which devices the region owns: enrollment, update, release and adoption. */
@@ -97,6 +99,9 @@ final class EnrollmentApplier {
         ListMultimap<Integer, EventCharge> charges = context.formatVersion() < 4
                 ? ImmutableListMultimap.of()
                 : new UsageApplier(data, context).listCharges(leaving);
+        Map<Integer, Map<Integer, Long>> begins = context.formatVersion() < 4
+                ? Map.of()
+                : SeasonCounter.collectBegins(data.devices, data.events, leaving);
         leaving.forEach((int deviceIndex) -> {
             Ownership.Builder ownership = data.devices
                     .findOwnership(deviceIndex)
@@ -108,7 +113,8 @@ final class EnrollmentApplier {
             data.devices.putOwnership(ownership
                     .addBoundaryMillis(transferMillis)
                     .setDestinationRegion(release.getDestinationRegion())
-                    .setTransferRecord(createTransferRecord(deviceIndex, transferMillis)
+                    .clearEventDates()
+                    .setTransferRecord(createTransferRecord(deviceIndex, transferMillis, begins.get(deviceIndex))
                             .addAllEventCharges(charges.get(deviceIndex))
                             .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of())))
                     .build());
@@ -168,10 +174,15 @@ final class EnrollmentApplier {
         var adopted = new RoaringBitmap();
         Map<Restriction, RoaringBitmap> devicesByRestriction = new LinkedHashMap<>();
         Map<Integer, List<EventCharge>> charges = new HashMap<>();
+        Map<Integer, List<EventCharge>> departedCharges = new HashMap<>();
         for (TransferRecord record : records) {
             int deviceIndex =
                     data.devices.getDeviceIds().addId(record.getDevice().getDeviceId());
             if (!data.registry.isOwned(deviceIndex) && adopted.checkedAdd(deviceIndex)) {
+                data.devices
+                        .findOwnership(deviceIndex)
+                        .ifPresent(ownership -> departedCharges.put(
+                                deviceIndex, ownership.getTransferRecord().getEventChargesList()));
                 storeTransferRecord(deviceIndex, record);
                 charges.put(deviceIndex, record.getEventChargesList());
                 for (Restriction restriction : record.getRestrictionsList()) {
@@ -182,7 +193,7 @@ final class EnrollmentApplier {
             }
         }
         if (context.formatVersion() >= 4) {
-            data.adoptedCharges.addCharges(charges, context.timeMillis());
+            new AdoptedUsageApplier(data, context).adoptCharges(charges, departedCharges);
         }
         devicesByRestriction.forEach(data.restrictions::addRestriction);
         data.restrictions.coverDevices(adopted, data.registry);
@@ -201,9 +212,17 @@ final class EnrollmentApplier {
                 .addSourceRegions("");
     }
 
-    private TransferRecord.Builder createTransferRecord(int deviceIndex, long transferMillis) {
-        return TransferRecord.newBuilder()
-                .setDevice(data.registry.getDeviceRecord(deviceIndex))
+    private TransferRecord.Builder createTransferRecord(
+            int deviceIndex, long transferMillis, @Nullable Map<Integer, Long> begins) {
+        var record = TransferRecord.newBuilder();
+        if (begins != null) {
+            EventDates dates = EventDateLists.encodeDates(begins);
+            long startMillis = data.programs.getSeasonStartMillis(data.registry.getProgram(deviceIndex));
+            if (EventDateLists.countEventsSince(dates, startMillis) >= data.registry.getSeasonEventCount(deviceIndex)) {
+                record.setEventDates(dates);
+            }
+        }
+        return record.setDevice(data.registry.getDeviceRecord(deviceIndex))
                 .setEpoch(context.epoch())
                 .setTransferMillis(transferMillis)
                 .setOptOutCounter(data.registry.getOptOutCounter(deviceIndex))
@@ -220,19 +239,29 @@ final class EnrollmentApplier {
         data.devices.setValue(
                 DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
         data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
-        boolean isNewSeason = context.formatVersion() >= 4
-                && SeasonCounter.precedesSeason(
-                        record.getTransferMillis(),
-                        record.getLastReleaseMillis(),
+        int eventCount = context.formatVersion() < 4
+                ? record.getSeasonEventCount()
+                : SeasonCounter.countAdoptedEvents(
+                        record,
                         data.programs.getSeasonStartMillis(record.getDevice().getProgram()));
-        data.devices.setValue(
-                DeviceField.SEASON_EVENT_COUNT, deviceIndex, isNewSeason ? 0 : record.getSeasonEventCount());
-        data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
+        data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, eventCount);
         Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
+        // Another region may have waived the charge with which the device left, and with it that release.
+        previous.getTransferRecord().getEventChargesList().stream()
+                .filter(EventCharge::hasPreviousReleaseMillis)
+                .mapToLong(EventCharge::getPreviousReleaseMillis)
+                .min()
+                .ifPresent(releaseMillis -> data.devices.setValue(
+                        DeviceField.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000)));
+        data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
         // A restored center may repeat an adoption after this region has released the device again.
         long adoptionMillis =
                 Math.max(record.getTransferMillis(), Iterables.getLast(previous.getBoundaryMillisList(), 0L));
-        data.devices.putOwnership(Ownership.newBuilder()
+        var ownership = Ownership.newBuilder();
+        if (record.hasEventDates()) {
+            ownership.setEventDates(record.getEventDates());
+        }
+        data.devices.putOwnership(ownership
                 .setDeviceIndex(deviceIndex)
                 .addAllBoundaryMillis(previous.getBoundaryMillisList())
                 .addAllSourceRegions(previous.getSourceRegionsList())

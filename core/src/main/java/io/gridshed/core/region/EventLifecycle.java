@@ -7,6 +7,8 @@ import io.gridshed.core.region.proto.EventSchedule;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -199,13 +201,17 @@ final class EventLifecycle {
                 && spec.getActions().equals(previous.getActions())) {
             return amended;
         }
-        // A duration limit counts from the begin. It does not follow a later one, which a device may never receive.
-        long advanceMillis = Math.max(0, previousBeginMillis - Math.max(beginMillis, context.timeMillis()));
-        if (advanceMillis > 0) {
+        // A duration limit counts from the begin. It follows a later one only once the device has confirmed that.
+        long effectiveMillis = Math.max(beginMillis, context.timeMillis());
+        boolean isAdvanced = effectiveMillis < previousBeginMillis;
+        long advanceMillis = isAdvanced && context.formatVersion() < 4 ? previousBeginMillis - effectiveMillis : 0;
+        Map<Long, RoaringBitmap> lowered =
+                isAdvanced && context.formatVersion() >= 4 ? findLoweredLimits(amended, effectiveMillis) : Map.of();
+        if (isAdvanced) {
             amended = amended.withAdvancedLimits(advanceMillis)
                     .withUsage(amended.usage().withAmendedBegin(beginMillis));
         }
-        data.shadows.reissueCommands(amended.event().assignedDevices(), shadow -> {
+        UnaryOperator<Shadow> reissueCommand = shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
                     .setEventRevision(spec.getRevision())
                     .setActions(spec.hasActions() ? spec.getActions() : shadow.getActions())
@@ -219,8 +225,27 @@ final class EventLifecycle {
                 reissued.setLimitEndMillis(shadow.getLimitEndMillis() - advanceMillis);
             }
             return reissued.build();
+        };
+        RoaringBitmap remaining = amended.event().assignedDevices().clone();
+        lowered.forEach((limitEndMillis, devices) -> {
+            data.shadows.reissueCommands(
+                    RoaringBitmap.and(remaining, devices),
+                    shadow -> reissueCommand.apply(
+                            shadow.toBuilder().setLimitEndMillis(limitEndMillis).build()));
+            remaining.andNot(devices);
         });
-        return amended.withSchedule(createSchedule(spec, context.timeMillis()));
+        data.shadows.reissueCommands(remaining, reissueCommand);
+        return (lowered.isEmpty() ? amended : amended.withReplacedLimits(lowered))
+                .withSchedule(createSchedule(spec, context.timeMillis()));
+    }
+
+    /** Returns the new limits of the devices whose present ones are too late for a begin at {@code beginMillis}. */
+    private Map<Long, RoaringBitmap> findLoweredLimits(TrackedEvent tracked, long beginMillis) {
+        Map<Long, RoaringBitmap> cohorts =
+                data.programs.groupByLimitEnd(tracked.findExhaustedDevices(RoundApplier.NO_LIMIT), beginMillis);
+        cohorts.forEach((limitEndMillis, devices) -> devices.andNot(tracked.findExhaustedDevices(limitEndMillis)));
+        cohorts.values().removeIf(RoaringBitmap::isEmpty);
+        return cohorts;
     }
 
     private TrackedEvent startRamp(TrackedEvent tracked, long finishMillis) {

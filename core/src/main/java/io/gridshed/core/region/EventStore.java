@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -80,6 +81,13 @@ final class EventStore {
         if (stagedEvents.put(eventId, tracked) != null) {
             throw new IllegalStateException("One entry staged event_id=" + eventId + " twice");
         }
+    }
+
+    /** Stages a change of the usage of a known event. An entry may call this repeatedly. */
+    void updateUsage(String eventId, UnaryOperator<EventUsage> deriveUsage) {
+        TrackedEvent tracked =
+                stagedEvents.getOrDefault(eventId, findEvent(eventId).orElseThrow());
+        stagedEvents.put(eventId, tracked.withUsage(deriveUsage.apply(tracked.usage())));
     }
 
     /** Returns the events that were staged. */

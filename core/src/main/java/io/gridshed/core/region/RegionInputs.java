@@ -123,6 +123,7 @@ public final class RegionInputs {
                 checkTime("observed_millis", entry.getUsageWaiver().getObservedMillis());
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getDevices());
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getPostponedDevices());
+                Bitmaps.decodeBitmap(entry.getUsageWaiver().getAdoptedDevices());
             }
             case ADVANCE_TIME, RESET_TIME, FRAGMENT, IS_SEND_WINDOW_LONG -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
@@ -200,7 +201,10 @@ public final class RegionInputs {
     }
 
     private static void checkTransferRecord(TransferRecord record) {
-
+        checkArgument(
+                record.getEventDates().getEventIdHashesCount()
+                        == record.getEventDates().getBeginSecondsCount(),
+                "event_id_hashes and begin_seconds differ in length");
         checkDeviceRecord(record.getDevice());
         checkTime("transfer_millis", record.getTransferMillis());
         checkTime("last_release_millis", record.getLastReleaseMillis());

@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.selection.CandidateTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,6 +48,9 @@ public interface RegionState {
 
     /** Returns which devices the event has waived or may waive; none if it is unknown. */
     EventUsage getUsage(String eventId);
+
+    /** Returns, by event, the adopted devices that it charged in an earlier region, and that cannot have begun by {@code timeMillis}. */
+    Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis);
 
     /** Returns a new bitmap of the devices in {@code scope}, owned or not, without {@code excluded}. */
     RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);

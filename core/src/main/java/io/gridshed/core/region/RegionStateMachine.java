@@ -36,6 +36,7 @@ import io.gridshed.core.selection.RoundMismatchException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -246,6 +247,11 @@ public final class RegionStateMachine implements RegionState {
     @Override
     public EventUsage getUsage(String eventId) {
         return data.events.findEvent(eventId).map(TrackedEvent::usage).orElse(EventUsage.NONE);
+    }
+
+    @Override
+    public Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis) {
+        return AdoptedUsageApplier.findUnstartedDevices(data, timeMillis);
     }
 
     @Override

@@ -95,16 +95,20 @@ final class UsageApplier {
                     .withLimitCohorts(Map.of(RoundApplier.NO_LIMIT, tracked.findChargedDevices()))
                     .limitCohorts();
         }
-
+        Map<Integer, EventCharge> adopted =
+                AdoptedUsageApplier.findWaivableCharges(data, eventId, context.timeMillis());
         RoaringBitmap remaining = leaving.clone();
         cohorts.forEach((limitEndMillis, devices) -> {
             for (int deviceIndex : RoaringBitmap.and(remaining, devices)) {
                 var charge = EventCharge.newBuilder().setEventId(eventId).setLimitEndMillis(limitEndMillis);
-                if (EventUsage.isBeforeBegin(context.timeMillis(), usage.getBeginMillis(deviceIndex))) {
+                if (adopted.containsKey(deviceIndex)) {
+                    charge.mergeFrom(adopted.get(deviceIndex));
+                } else if (EventUsage.isBeforeBegin(context.timeMillis(), usage.getBeginMillis(deviceIndex))) {
                     DeviceField field = isLastCommandedBy(deviceIndex, eventId)
                             ? DeviceField.PREVIOUS_RELEASE_SECONDS
                             : DeviceField.LAST_RELEASE_SECONDS;
-                    charge.setPreviousReleaseMillis(readMillis(data.devices, field, deviceIndex));
+                    charge.setPreviousReleaseMillis(readMillis(data.devices, field, deviceIndex))
+                            .setBeginMillis(usage.getBeginMillis(deviceIndex));
                 }
                 charges.put(deviceIndex, charge.build());
             }
@@ -119,7 +123,9 @@ final class UsageApplier {
 
     ControlResult applyWaiver(UsageWaiverEntry waiver) {
         TrackedEvent tracked = data.events.findEvent(waiver.getEventId()).orElse(null);
-
+        if (context.formatVersion() >= 4 && !waiver.getAdoptedDevices().isEmpty()) {
+            return new AdoptedUsageApplier(data, context).applyWaiver(waiver);
+        }
         if (tracked == null) {
             return context.createRejection(
                     Rejection.REJECTION_UNKNOWN_EVENT,

@@ -5,14 +5,15 @@ import static io.gridshed.core.region.RegionFixture.createRegion;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.UsageWaivers;
-import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.ArrayList;
@@ -21,14 +22,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Runs random scheduled, overlapping, amended and cancelled events with moves and season changes, and compares the
- * program's limits and charges with what devices really do. Every device follows and confirms its state at once.
+ * Runs random scheduled, overlapping, amended, postponed and cancelled events with moves and season changes, and compares the
+ * program's limits and charges with what devices really do. A device follows and confirms its state at once, except
+ * that half of the moved devices confirm only in their new region.
  */
 class ProgramUsagePropertyTest {
     private static final int DEVICE_COUNT = 8;
@@ -136,6 +139,11 @@ class ProgramUsagePropertyTest {
                             Math.max(nowMillis, spec.getStartMillis()) + STEP_MILLIS + drawMillis(40)));
                 case 4 -> deliverSpec(spec.setStartMillis(Math.min(spec.getStartMillis(), nowMillis)));
                 case 5, 6 -> moveDevice(devices.get(random.nextInt(DEVICE_COUNT)));
+                case 8, 9 -> {
+                    long startMillis = Math.max(nowMillis + 2000, spec.getStartMillis()) + STEP_MILLIS + drawMillis(20);
+                    deliverSpec(spec.setStartMillis(startMillis)
+                            .setEndMillis(Math.max(spec.getEndMillis(), startMillis + STEP_MILLIS)));
+                }
                 case 7 -> putProgram(Math.max(seasonStartMillis, nowMillis + drawMillis(100) - drawMillis(100)));
                 default ->
                     regions.forEach(region -> region.applyRound(region.planRound(
@@ -165,7 +173,11 @@ class ProgramUsagePropertyTest {
                 var registry = regions.get(device.regionIndex).state.getRegistry();
                 int deviceIndex = registry.findDeviceIndex(device.deviceId);
                 assertThat(registry.getSeasonEventCount(deviceIndex))
-                        .isLessThanOrEqualTo(device.beginMillisByEventId.size());
+                        .isBetween(
+                                (int) device.beginMillisByEventId.values().stream()
+                                        .filter(millis -> millis - STEP_MILLIS / 2 >= seasonStartMillis)
+                                        .count(),
+                                device.beginMillisByEventId.size());
                 assertThat(registry.getLastReleaseMillis(deviceIndex) == 0)
                         .isEqualTo(device.beginMillisByEventId.isEmpty());
             }
@@ -176,7 +188,9 @@ class ProgramUsagePropertyTest {
             TransferRecord record = source.applyChange(change ->
                             change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(device.deviceId)))
                     .getTransferRecords(0);
-            applyWaivers(source);
+            if (random.nextBoolean()) {
+                applyWaivers(source, _ -> true);
+            }
             device.regionIndex = 1 - device.regionIndex;
             regions.get(device.regionIndex)
                     .applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
@@ -185,16 +199,19 @@ class ProgramUsagePropertyTest {
         }
 
         private void applyWaivers(RegionFixture region) {
-            for (String eventId : specs.keySet()) {
-                EventUsage usage = region.state.getUsage(eventId);
-                if (!usage.findUnstartedDevices(nowMillis).isEmpty()) {
-                    region.applyEntry(entry -> entry.setUsageWaiver(UsageWaiverEntry.newBuilder()
-                            .setEventId(eventId)
-                            .setDevices(Bitmaps.encodeBitmap(usage.findUnstartedDevices(nowMillis)))
-                            .setObservedLogIndex(region.state.getAppliedIndex())
-                            .setObservedMillis(nowMillis)));
-                }
-            }
+            applyWaivers(region, region.state.getRegistry()::isOwned);
+        }
+
+        private void applyWaivers(RegionFixture region, IntPredicate isConfirming) {
+            var observations = new DeviceObservations();
+            region.streamDeviceIndexes()
+                    .filter(isConfirming)
+                    .forEach(deviceIndex -> observations.recordConfirmation(
+                            deviceIndex, region.state.getShadows().getIndex(deviceIndex)));
+            UsageWaivers.planWaivers(
+                            PartitionReader.readWholeRegion(region.state, observations, DispatchSettings.DEFAULT),
+                            () -> nowMillis)
+                    .forEach(waiver -> region.applyEntry(entry -> entry.setUsageWaiver(waiver)));
         }
 
         private void deliverSpec(EventSpec.Builder spec) {

@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks program usage where displacements, ramps, moves and season starts meet. */
@@ -128,9 +127,6 @@ class ProgramUsageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A move carries a count without dates, so a corrected season start cannot remove a part of it",
-            withExceptions = AssertionError.class)
     void recountsTheEventsOfAMovedDeviceAfterACorrectedSeasonStart() {
         putSeasonStart(START_MILLIS - DAY_MILLIS);
         north.startEvent("E1", 0);
@@ -144,6 +140,47 @@ class ProgramUsageTest {
         putSeasonStart(START_MILLIS + 2 * MINUTE_MILLIS);
 
         assertThat(south.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheCountOfAMovedDeviceThroughAProgramWithALaterSeasonStart() {
+        putSeasonStart(START_MILLIS - DAY_MILLIS);
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+        adoptDevices(releaseDevices("d0"));
+        south.advanceTo(START_MILLIS + 3 * DAY_MILLIS);
+        south.applyChange(change -> change.setPutProgram(
+                Program.newBuilder().setName("late").setSeasonStartMillis(START_MILLIS + 2 * DAY_MILLIS)));
+
+        south.enrollDevices(
+                List.of(RegionFixture.createDevice(0).setProgram("late").build()));
+        assertThat(listSeasonCounts(south)).containsExactly(0);
+        south.enrollDevices(List.of(RegionFixture.createDevice(0).build()));
+        assertThat(listSeasonCounts(south)).containsExactly(1);
+    }
+
+    @Test
+    void takesNoDeviceWithoutItsRestFromAnEventThatWasPostponedAfterItBegan() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        north.startEvent("E1", 0);
+        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
+        north.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS));
+        north.advanceTo(START_MILLIS + 2 * MINUTE_MILLIS);
+
+        assertThat(findEligibleDevices()).containsExactly(1);
+    }
+
+    @Test
+    void countsTheEventsSinceASeasonStartThatArrivesLate() {
+        north.startEvent("E1", 0, 1);
+        north.advanceTo(START_MILLIS + DAY_MILLIS);
+        north.deliverEvent(createSpec("E2", 1).setEndMillis(END_MILLIS + DAY_MILLIS));
+        north.addDevices("E2", 1);
+        north.advanceTo(START_MILLIS + 2 * DAY_MILLIS);
+
+        putSeasonStart(START_MILLIS + DAY_MILLIS / 2);
+
+        assertThat(listSeasonCounts(north)).containsExactly(0, 1);
     }
 
     @Test

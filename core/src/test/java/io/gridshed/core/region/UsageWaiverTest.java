@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Devices 0 and 1 are selected for an event that begins in 4 minutes. */
@@ -57,9 +56,6 @@ class UsageWaiverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the source region waives a charge, so a device that is moved while offline stays charged",
-            withExceptions = AssertionError.class)
     void waivesMovedDeviceThatConfirmsInItsNewRegionBeforeTheBegin() {
         RegionFixture south = RegionFixture.createRegion(2, 0);
         ControlResult release = region.applyChange(change -> change.setReleaseDevices(
@@ -93,9 +89,6 @@ class UsageWaiverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Undoing a postponement shortens the limit of a device that confirmed neither amend",
-            withExceptions = AssertionError.class)
     void keepsTheDurationLimitThroughAPostponementThatIsUndone() {
         region.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS + MINUTE_MILLIS));
         confirmState(0);
