@@ -27,3 +27,6 @@ The dip to 78% after a decrease by 98% is 1.2 standard errors of the measured sh
 The status shows that error as its margin, and now also [the releases that are outstanding](bug-live-interval-too-narrow.md).
 
 **Test.** `LargeDecreaseTest.nearsNewTargetWithinSixMinutes`, expected to fail.
+
+**Other decreases**, without that change, at 30,000 devices, seed 51 and minute 10. By 10% and 50%, `steady`, `field` and `slow` stayed below 105% in each minute once they had
+reached the new target. By 95%, `steady` stayed below 110%. `field` and `slow` rose again by 78 and 52 points, with a standard error of 39% of that target.
