@@ -30,3 +30,4 @@ Each suspicion that a test or a review left untried, and what came of it.
 `RandomRevisionsTest` sends random steps, starts, priorities, targets, deletions and cancels at the center and in the regions, served and polled, with partitions and failovers.
 The regions are real state machines without devices. After each round it compares their targets with its own reading of the newest document, and finds any event that a
 region started after a cancel. Once one region has cancelled, it only bounds the other's share. Its first 60 seeds found a defect in the new fix of `cancel-all`.
+Of 200 seeds after its repair, 4 failed, because the test's failover kept the stopped node's gauge of refused events.

@@ -196,6 +196,8 @@ final class TestCenter implements Closeable {
     /** Stops the node, and starts a successor that has only a snapshot of its state. */
     void failOver() throws IOException {
         leader.close();
+        // The registry would keep the stopped node's gauge in place of the successor's.
+        context.metrics().find("gridshed.openadr.refused.events").meters().forEach(context.metrics()::remove);
         var successor = new CenterStateMachine(new ResultVersionChains());
         startLeader(
                 successor, log.restoreInto(successor, Files.createTempDirectory(context.dataDirectory(), "snapshot")));
