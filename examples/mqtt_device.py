@@ -330,13 +330,17 @@ class Connection:
 
 
 class NodeSelector:
-    """Tries each learned node twice, then those and the bootstrap nodes in turn."""
+    """Tries each learned node twice, then those in turn with the former region's and the bootstrap nodes."""
 
     def __init__(self, bootstrap_nodes: list[str]) -> None:
         self.bootstrap_nodes = random.sample(bootstrap_nodes, len(bootstrap_nodes))
+        self.nodes: list[str] = []
+        self.former_nodes: list[str] = []
         self.learn_nodes(bootstrap_nodes)
 
     def learn_nodes(self, nodes: list[str]) -> None:
+        if set(nodes).isdisjoint(self.nodes):
+            self.former_nodes = [node for node in self.nodes if node not in self.bootstrap_nodes]
         self.nodes = random.sample(nodes, len(nodes))
         self.attempt_count = 0
 
@@ -345,7 +349,7 @@ class NodeSelector:
         self.attempt_count += 1
         if turn < 0:
             return self.nodes[turn % len(self.nodes)]
-        nodes = self.nodes if turn % 2 else self.bootstrap_nodes
+        nodes = self.nodes if turn % 2 else self.former_nodes + self.bootstrap_nodes
         return nodes[turn // 2 % len(nodes)]
 
 

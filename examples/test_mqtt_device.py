@@ -134,6 +134,12 @@ class HeaterTest(unittest.TestCase):
         selector.learn_nodes(["x", "y", "z"])
         self.assertEqual({selector.select_node() for _ in range(3)}, {"x", "y", "z"})
 
+    def test_keeps_the_nodes_of_the_region_before_a_redirect(self) -> None:
+        selector = NodeSelector(["a"])
+        for nodes in (["x"], ["p"], ["p"]):
+            selector.learn_nodes(nodes)
+        self.assertEqual({selector.select_node() for _ in range(20)}, {"a", "x", "p"})
+
     def test_divides_a_sleep_between_the_intervals_that_it_spans(self) -> None:
         for self.uptime_ms in (0, 1000, 300_000, 500_000, 700_000, 900_000):
             self.heater.advance_time()

@@ -14,3 +14,5 @@
 
 **What failed.** The first fix turned every success into exit status 1, which means that nothing changed. An independent test of the clients repeated an `event create` for that reason, and
 got two events. A command that may have changed the cluster now exits with 3, and prints its outcome and idempotency key to standard error (`OutputFailureTest`).
+
+A later independent test found that `backup restore` still exited with 1 after its change. Only lists and downloads now do.

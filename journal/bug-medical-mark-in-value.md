@@ -6,7 +6,9 @@
 
 **Cause.** Values were read only in columns whose name suggests a flag.
 
-**Fix.** A few unambiguous values refuse a row in any ignored column. They must start the cell, except `do not curtail`, so `Non-Medical` and `Medical Arts Apartments` pass. `Participation` and `Opt In` count as statuses.
+**Fix.** A few unambiguous values refuse a row in any ignored column. `Non-Medical` and `Medical Arts Apartments` pass.
+At first they had to start the cell. An independent test showed that this passed `E-1 Medical Baseline` and refused `Life support: none`. They now match anywhere, unless the adjacent word denies them;
+a denial elsewhere in the cell does not count, because of `Life support - no battery`. `Participation` and `Opt In` count as statuses.
 
 **Cost.** One regular expression for each ignored cell, which was not measured.
 

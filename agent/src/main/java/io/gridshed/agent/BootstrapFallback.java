@@ -4,11 +4,13 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one transport tries a bootstrap node. The learned nodes may all have been replaced, but a moved device's
  * bootstrap nodes are those of its former region. So they take every other turn, and never replace the learned list.
+ * Their redirect can, so a curtailed device first tries the nodes that it had before.
  */
 final class BootstrapFallback {
     private final DeviceCore core;
@@ -29,9 +31,13 @@ final class BootstrapFallback {
             return null;
         }
         NodeList bootstrapNodes = core.credentials.bootstrapNodes();
-        List<NodeAddress> otherNodes = IntStream.range(
-                        0, bootstrapNodes.getNodes().size())
-                .mapToObj(rank -> bootstrapNodes.getRankedNode(core.credentials.deviceId(), rank))
+        List<NodeAddress> formerNodes = core.getFormerNodes().stream()
+                .filter(node -> !bootstrapNodes.getNodes().contains(node))
+                .toList();
+        List<NodeAddress> otherNodes = Stream.concat(
+                        formerNodes.stream(),
+                        IntStream.range(0, bootstrapNodes.getNodes().size())
+                                .mapToObj(rank -> bootstrapNodes.getRankedNode(core.credentials.deviceId(), rank)))
                 .filter(node -> !learnedNodes.contains(node))
                 .toList();
         return otherNodes.isEmpty() ? null : otherNodes.get(turn / 2 % otherNodes.size());

@@ -5,10 +5,13 @@ import io.gridshed.agent.platform.DurableState;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DeviceStatus;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.SyncReply;
 import io.gridshed.protocol.message.SyncRequest;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an agent that does not depend on the transport. */
@@ -21,6 +24,9 @@ final class DeviceCore {
     final ReadingUploader uploader;
     private final long bootMillis;
     private NodeList nodeList;
+
+    /** The nodes of the region that the last redirect led away from. It may be the only one that can release the device. */
+    private List<NodeAddress> formerNodes = List.of();
 
     DeviceCore(AgentRuntime runtime, DeviceCredentials credentials, DevicePlatform platform, long nowMillis) {
         this.runtime = runtime;
@@ -43,7 +49,15 @@ final class DeviceCore {
         return nodeList;
     }
 
+    /** Returns no node unless the device holds a curtailment. */
+    List<NodeAddress> getFormerNodes() {
+        return shadow.holdsCurtailment() ? formerNodes : List.of();
+    }
+
     void setNodeList(NodeList nodeList) {
+        if (Collections.disjoint(this.nodeList.getNodes(), nodeList.getNodes())) {
+            formerNodes = this.nodeList.getNodes();
+        }
         this.nodeList = runtime.internNodeList(nodeList);
     }
 

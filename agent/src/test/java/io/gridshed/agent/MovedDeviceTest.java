@@ -64,6 +64,22 @@ class MovedDeviceTest extends AgentTestBase {
         assertThat(home.agent.getAppliedSequenceNumber().epoch()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void returnsToTheRegionThatCurtailsItAfterARedirectToOneThatIsDown(boolean usesMqtt, int outageMillis) {
+        moveAndCurtail(usesMqtt);
+        var third = new TestRegion(network, "p", "q", "r");
+        third.getNodes().forEach(node -> node.isUp = false);
+        region.redirectTarget = third.nodeList;
+        destination.getNodes().forEach(node -> node.isUp = false);
+        network.runFor(outageMillis);
+
+        destination.setRelease(0);
+        destination.getNodes().forEach(node -> node.isUp = true);
+
+        assertThat(network.runUntil(() -> !home.agent.isCurtailing(), 120_000)).isLessThan(100_000);
+    }
+
     @Test
     void uploadsOverMqttWhileUdpIsBlocked() {
         destination = new TestRegion(network, "x", "y", "z");

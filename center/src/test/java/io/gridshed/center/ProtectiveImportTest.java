@@ -276,6 +276,9 @@ class ProtectiveImportTest {
                 .hasMessageContaining("line 2: the file ends within this row");
         assertThatThrownBy(() -> importDevices(services, DEVICE_HEADER + fullRows + "d2,north,thermostat,3"))
                 .hasMessageContaining("line 22: the file ends within this row");
+        String rowsWithCity = (DEVICE_HEADER + fullRows).replace("\n", ",city\n");
+        assertThatThrownBy(() -> importDevices(services, rowsWithCity + "d2,north,thermostat,3,T-10"))
+                .hasMessageContaining("line 22: the file ends within this row");
 
         for (String rows : List.of(
                 "d2,north,thermostat,3",

@@ -20,7 +20,6 @@ import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
-import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
@@ -126,9 +125,7 @@ public final class Main {
     private static boolean mayChangeCluster(CommandLine commandLine) {
         Object command =
                 commandLine.getParseResult().asCommandLineList().getLast().getCommand();
-        return command instanceof OperatorCommand
-                && !(command instanceof DownloadCommand)
-                && !(command instanceof ListCommand);
+        return !(command instanceof DownloadCommand) && !(command instanceof ListCommand);
     }
 
     public static CommandLine createCommandLine() {

@@ -129,8 +129,10 @@ final class DeviceFileParser {
             boolean isLastRowShort = false;
             while (reader.nextRow()) {
                 parseRow();
-                isLastRowShort = reader.lacksRequestedCell();
+                isLastRowShort = reader.lacksCell();
                 rows.shortRowCount += isLastRowShort ? 1 : 0;
+                rows.doesLastRowLackStoredCell = reader.lacksRequestedCell();
+                rows.storedCellGapCount += rows.doesLastRowLackStoredCell ? 1 : 0;
             }
             rows.endsWithinRow = isLastRowShort && reader.endsWithoutLineBreak();
         } catch (InvalidInputException e) {

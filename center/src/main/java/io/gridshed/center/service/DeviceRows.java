@@ -44,8 +44,13 @@ final class DeviceRows {
 
     long lastLineNumber;
 
-    /** The rows that end before a column of the registry. */
+    /** The rows that end before the header does. */
     int shortRowCount;
+
+    /** The short rows that end before a stored column. */
+    int storedCellGapCount;
+
+    boolean doesLastRowLackStoredCell;
 
     /** Whether the last row is short, and the file ends there without a line break. */
     boolean endsWithinRow;

@@ -33,15 +33,17 @@ final class EligibilityColumns {
             FLAG_NAME.pattern()
                     + "|^(y|t|true|x|lse|essential)$|^yes|cpap|bipap|respirat|nebuli|concentrator|pump|monitor|wheelchair|hospital");
 
-    /** Values that mark a protection under any name, such as that of a rate plan or customer class. */
-    private static final Pattern PROTECTIVE_MARK = Pattern.compile(
-            "(?is)medical(.?(baseline|exempt|need|priority).*)?|life.?(support|sustain).*|critical.?care|.*do.not.curtail.*");
+    /** Values that mark a protection under any name, such as that of a rate plan or customer class, unless the adjacent word denies it. */
+    private static final Pattern PROTECTIVE_MARK = Pattern.compile("(?i)do.not.curtail"
+            + "|(?<!\\b(no|non|not|not on|without).)\\b(medical.?(baseline|exempt|need|priority)|life.?(support|sustain))\\w*+"
+            + "(?!\\W*(no?|none|false|0|n/a)\\W*$|\\W+(ended|expired|removed)\\b)"
+            + "|(^|[|,;/]|\\s-)\\s*(medical|critical.?care)\\s*($|[|,;/])");
 
     private static final CharMatcher NON_ALPHANUMERIC =
             CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
     private static final Pattern UNSET_FLAG = Pattern.compile("(?i)|n|no|none|n/a|f|false|0|-");
     private static final Pattern STATUS_NAME =
-            Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible|^participation$|^opt(ed)?in$");
+            Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible|^opt(ed)?in$");
     private static final Pattern INACTIVE_STATUS = Pattern.compile(
             "(?i)n|no|false|0|closed|disabled|removed"
                     + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out|moved?.?out|vacant|deceased).*");
@@ -51,6 +53,7 @@ final class EligibilityColumns {
     private final List<Column> codes;
     private final List<Column> groups;
     private final List<Column> statuses;
+    private final List<Column> participations;
     private final List<Column> ignoredColumns;
 
     /** Call it after every stored column has been requested from {@code reader}. */
@@ -60,6 +63,7 @@ final class EligibilityColumns {
         codes = reader.findIgnoredColumns(name -> name.matches("(is|has)?lse"));
         ignoredColumns = reader.findIgnoredColumns(_ -> true);
         groups = reader.findIgnoredColumns(name -> name.contains("priorityloadgroup"));
+        participations = reader.findIgnoredColumns("participation"::equals);
         statuses = reader.findIgnoredColumns(
                 STATUS_NAME.asPredicate().and(FLAG_NAME.asPredicate().negate()));
     }
@@ -88,15 +92,23 @@ final class EligibilityColumns {
             }
         }
         for (Column column : ignoredColumns) {
-            if (PROTECTIVE_MARK.matcher(column.getRawText()).matches()) {
+            if (PROTECTIVE_MARK.matcher(column.getRawText()).find()) {
                 throw createFlagError(column);
             }
         }
-        for (Column status : statuses) {
-            if (INACTIVE_STATUS.matcher(status.getOptionalText()).matches()) {
-                throw status.createError("would be dropped, and the device could be curtailed; remove the row, and use"
-                        + " 'device remove' if the device is enrolled");
+        statuses.forEach(EligibilityColumns::checkStatus);
+        for (Column participation : participations) {
+            // It can also be a count of events.
+            if (!participation.getOptionalText().equals("0")) {
+                checkStatus(participation);
             }
+        }
+    }
+
+    private static void checkStatus(Column status) {
+        if (INACTIVE_STATUS.matcher(status.getOptionalText()).matches()) {
+            throw status.createError("would be dropped, and the device could be curtailed; remove the row, and use"
+                    + " 'device remove' if the device is enrolled");
         }
     }
 

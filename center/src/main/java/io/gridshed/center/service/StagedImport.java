@@ -43,6 +43,7 @@ final class StagedImport implements Closeable {
     private final Set<String> releasingRegions = new TreeSet<>();
     private final RoaringBitmap knownDevices = new RoaringBitmap();
     private long shortRowCount;
+    private long storedCellGapCount;
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
     private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
@@ -110,10 +111,11 @@ final class StagedImport implements Closeable {
      */
     private void checkNotTruncated(CsvReader reader, DeviceRows rows) {
         shortRowCount += rows.shortRowCount;
+        storedCellGapCount += rows.storedCellGapCount;
         if (rows.endsWithinRow
                 && (rows.clearingLineNumber == rows.lastLineNumber
                         || (rows.lastChange != DeviceRows.Change.UNCHANGED
-                                && shortRowCount == 1
+                                && (rows.doesLastRowLackStoredCell ? storedCellGapCount : shortRowCount) == 1
                                 && getRowCount() > MAX_TYPED_ROW_COUNT))) {
             throw reader.createError(
                     rows.lastLineNumber,

@@ -207,6 +207,11 @@ public final class CsvReader implements Closeable {
                 && keys.subList(cells.size(), keys.size()).stream().anyMatch(requestedKeys::contains);
     }
 
+    /** Returns whether the current row ends before the header does. */
+    public boolean lacksCell() {
+        return cells.size() < header.columnKeys().size();
+    }
+
     /** Call it after {@link #nextRow} has returned false. */
     public boolean endsWithoutLineBreak() {
         return lines.hasUnterminatedLine();

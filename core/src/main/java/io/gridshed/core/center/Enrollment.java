@@ -190,6 +190,20 @@ final class Enrollment {
         items.stream()
                 .filter(item -> item.getChange().hasReleaseDevices())
                 .forEach(item -> completeRelease(item, recordsById, nowMillis));
+        if (entryVersion.getAsInt() >= 4) {
+            items.stream().filter(OutboxItem::hasAdoption).forEach(this::completeAdoption);
+        }
+    }
+
+    /** Until the destination has a device, only the source can release it, so earlier regions still send it there. */
+    private void completeAdoption(OutboxItem item) {
+        item.getAdoption().getRecordsList().stream()
+                .collect(Collectors.groupingBy(
+                        TransferRecord::getSourceRegion,
+                        TreeMap::new,
+                        Collectors.mapping(record -> record.getDevice().getDeviceId(), Collectors.toList())))
+                .forEach((source, deviceIds) ->
+                        redirectFromEarlierRegions(directory.findDevices(deviceIds), source, item.getRegion()));
     }
 
     /** Takes the second step for the devices of {@code delivery} alone. Their items keep the others. */
@@ -236,13 +250,6 @@ final class Enrollment {
         }
         coveredByRestrictionId.forEach(coverage::retainDevices);
         recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
-        if (entryVersion.getAsInt() >= 4) {
-            recordsByDestination.forEach((destination, records) -> redirectFromEarlierRegions(
-                    directory.findDevices(Lists.transform(
-                            records, record -> record.getDevice().getDeviceId())),
-                    item.getRegion(),
-                    destination));
-        }
         if (item.getSequence() <= cells.getCell(item.getRegion()).getRebuildSequence()) {
             // The cell applied this release before it had the devices.
             sendHistories(

@@ -385,6 +385,22 @@ class SiteLossTest {
     }
 
     @Test
+    void redirectsADeviceToTheRegionWithItsReleaseUntilTheNextHasAdoptedIt() {
+        center.importDevices("north", "", "d1");
+        moveDevice("d1", "south");
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d1").setDestinationRegion("west")));
+
+        while (center.deliverNextItem("south") || center.deliverNextItem("north")) {
+            center.nowMillis++;
+        }
+
+        assertThat(center.getCell("north").getRegistry().getDestinationRegion(center.getCellIndex("north", "d1")))
+                .isEqualTo("south");
+    }
+
+    @Test
     void redirectsADeviceThatMovedTwiceWithoutTheRegionInBetween() {
         center.importDevices("north", "", "d1");
         moveDevice("d1", "south");
