@@ -12,3 +12,8 @@ We rejected two other fixes. Cancelling every event of the history would revise 
 **Cost.** In that state, `cancel-all` also lists events that ended since the last checked entry, and an amend of one is `pending` until its region refuses it. Reads still use the node's own time.
 
 **Tests.** `CenterEventsTest.cancelsAllEventsThroughANodeWhoseUncheckedClockIsAhead` and `takesNothingForOverByAClockThatNoRegionHasChecked`.
+
+## A regression
+
+An independent test of this fix amended an event through a center that had restarted in a partition, with right clocks. A past end, and a new start of a running event, were accepted, because the lower bound was their present time.
+An amend of a start or end now uses the node's own time again, so a fast clock can refuse one. `CenterEventsTest.refusesAnEndThatHasPassedByAnUncheckedClock` shows it.

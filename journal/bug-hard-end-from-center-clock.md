@@ -10,3 +10,6 @@
 
 **Tests.** `CenterEventsTest.takesTheHardEndOfACancelFromTheRegionsIfTheCentersClockIsWrong` and `EventViewsTest`. With the fix reverted, the simulation did not fail in the 290 seeds that we ran:
 a center node checks its clock against the regions, so the bug needs a node that has reached none of them.
+
+**A regression.** An independent test of this fix saw `cancel-all` turn an ended event into `cancelled`, because one region's own earlier cancel had set the confirmed hard end. The state now ignores closed shares
+(`EventViewsTest.keepsAnEventEndedThatOneRegionHadCancelledBeforeALateCancel`).

@@ -116,8 +116,9 @@ final class EventViews {
         // The node that took the cancel may have had a clock that was ahead of this one.
         boolean isCancelled = (event.getIsCancelled() && Math.min(event.getCancelMillis(), nowMillis) < hardEndMillis)
                 || event.getSharesMap().values().stream()
-                        .anyMatch(share ->
-                                share.getCancelHardEndMillis() != 0 && share.getCancelHardEndMillis() < hardEndMillis)
+                        .anyMatch(share -> !EventTable.isClosed(share)
+                                && share.getCancelHardEndMillis() != 0
+                                && share.getCancelHardEndMillis() < hardEndMillis)
                 || EventTable.isCancelledInEveryRegion(event);
         return isCancelled
                 ? EventState.CANCELLED

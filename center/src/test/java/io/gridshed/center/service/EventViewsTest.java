@@ -42,6 +42,26 @@ class EventViewsTest {
     }
 
     @Test
+    void keepsAnEventEndedThatOneRegionHadCancelledBeforeALateCancel() {
+        EventRecord event = EventRecord.newBuilder()
+                .setEndMillis(60_000)
+                .putShares(
+                        "north",
+                        Share.newBuilder()
+                                .setIsCancelledLocally(true)
+                                .setCancelHardEndMillis(30_000)
+                                .build())
+                .putShares(
+                        "south",
+                        Share.newBuilder().setCancelHardEndMillis(60_000).build())
+                .setIsCancelled(true)
+                .setCancelMillis(100_000)
+                .build();
+
+        assertThat(EventViews.getState(event, 200_000)).isEqualTo(EventState.ENDED);
+    }
+
+    @Test
     void listsAnEventAsUnfinishedUntilTheEndOfALocalCancelsRamp() {
         EventRecord event = EventRecord.newBuilder()
                 .setEndMillis(3_600_000)

@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
@@ -313,7 +314,11 @@ public final class CenterState {
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
             case CREATE_EVENT -> events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis);
             case AMEND_EVENT ->
-                openAdr.amendEvent(request.getAmendEvent(), !request.hasOpenadrChange(), earliestMillis, entryVersion);
+                openAdr.amendEvent(
+                        request.getAmendEvent(),
+                        !request.hasOpenadrChange(),
+                        selectAmendTime(request.getAmendEvent(), nowMillis),
+                        entryVersion);
             case CANCEL_EVENTS ->
                 openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis, entryVersion);
             case ADD_RESTRICTION ->
@@ -332,6 +337,11 @@ public final class CenterState {
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);
             case OPERATION_NOT_SET -> Decision.getDefaultInstance();
         };
+    }
+
+    /** A new start or end is checked against the node's own time, since a lower bound would let a past one through. */
+    private long selectAmendTime(AmendEvent amend, long nowMillis) {
+        return amend.hasStartMillis() || amend.hasEndMillis() ? nowMillis : earliestMillis;
     }
 
     private void addRegion(String region) {

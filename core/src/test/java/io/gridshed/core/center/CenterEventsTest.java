@@ -386,6 +386,19 @@ class CenterEventsTest {
         assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("north", "south");
     }
 
+    @Test
+    void refusesAnEndThatHasPassedByAnUncheckedClock() {
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        center.nowMillis += 600_000;
+
+        Decision amend = submitWithUncheckedTime(OperatorRequest.newBuilder()
+                .setRequestId("amend")
+                .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setEndMillis(center.nowMillis - 60_000)));
+
+        assertThat(amend.getRefusal().getDetail()).contains("must be after");
+    }
+
     private Decision submitWithUncheckedTime(OperatorRequest.Builder request) {
         return CenterFixture.parseDecision(center.applyEntry(
                 CenterEntry.newBuilder().setIsTimeUnchecked(true).setRequest(request)));
