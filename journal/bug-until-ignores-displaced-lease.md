@@ -9,7 +9,7 @@
 **Cost.** An online device is shown so too, between such a command and its confirmation.
 
 **Tests.** `DeviceStatusReaderTest.reportsTheEarlierLeaseUntilTheDeviceConfirmsAShorterEvent` and `reportsTheLeaseOfADeviceThatMissedAnEarlierEndWhichIsStillAhead`. The simulation's `DeviceStatusChecker` found the bug in
-2 of the first 10 seeds, and `simulator/reverts/displaced-lease-in-device-status.patch` brings it back.
+2 of the first 10 seeds, and `simulator/reverts/displaced-lease-in-device-status.patch` brings it back. That was the checker's first form; with the patch, on a later commit, the final one found nothing in 57 seeds.
 
 **What failed.** The checker first compared a confirmed curtailment with the appliance, within 3 s and then within 10 s. Both gave false alarms: a device begins late and ends early by the width of its bounds on region time,
 and one reply that took 23 s made it end 12 s early. It now compares with the applied state, without a tolerance. An end that was shown is still compared with the appliance.
