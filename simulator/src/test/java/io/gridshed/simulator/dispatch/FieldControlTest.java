@@ -308,7 +308,6 @@ class FieldControlTest {
         return loop;
     }
 
-    /** Returns a loop whose event began at 60 s. */
     /** The dead meters of {@code variant} work at first, so that selection takes their thermostats for verified. */
     private static ClosedLoop failMetersAfterConnecting(String variant, int deviceCount) {
         var loop = new ClosedLoop(FieldFleet.createVariant(variant, 1), ClosedLoop.ONE_REGION, deviceCount, 1);
@@ -320,6 +319,7 @@ class FieldControlTest {
         return loop;
     }
 
+    /** Returns a loop whose event began at 60 s. */
     private static ClosedLoop startEvent(String variant) {
         ClosedLoop loop = createLoop(variant);
         loop.submitEvent(loop.createSpec("E1", TARGET_WATTS, 60, 3600));
