@@ -370,11 +370,16 @@ public final class CenterState {
         if (entryVersion >= 4) {
             cells.putCell(cells.getCell(region).toBuilder()
                     .setRebuildSequence(outbox.getLastSequence())
+                    .setRebuildMillis(nowMillis)
                     .build());
         }
         outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
         policies.sendAllPolicies(region);
         enrollment.sendAllDevices(region, nowMillis);
+        if (entryVersion >= 4) {
+            // Before the cell serves devices, or it would redirect one that still holds a command of the lost cell.
+            enrollment.sendDepartures(region, nowMillis);
+        }
         restrictions.sendAllRestrictions(region);
         FinishRebuild.Builder finish = FinishRebuild.newBuilder()
                 .putAllListedResultVersions(cell.getListedResultVersionsMap())
@@ -386,9 +391,7 @@ public final class CenterState {
             finish.setEarlierResults(describeEarlierResults(cell, nowMillis));
         }
         outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
-        // After the rebuild, because a restored cell releases the devices that have left only then.
         if (entryVersion >= 4) {
-            enrollment.sendDepartures(region, nowMillis);
             new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
         }
         enrollment.sendAllRedirects(region, requestId);

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceGroup;
@@ -220,6 +221,8 @@ final class Enrollment {
     private void completeRelease(OutboxItem item, Map<String, TransferRecord> recordsById, long nowMillis) {
         Map<String, List<TransferRecord>> recordsByDestination = new TreeMap<>();
         Map<String, RoaringBitmap> coveredByRestrictionId = new TreeMap<>();
+        CellRecord source = cells.getCell(item.getRegion());
+        boolean precedesRebuild = item.getSequence() <= source.getRebuildSequence();
         for (String deviceId : item.getChange().getReleaseDevices().getDeviceIdsList()) {
             // A cell that was rebuilt before the release has no record of the device.
             TransferRecord record = recordsById.computeIfAbsent(
@@ -236,6 +239,8 @@ final class Enrollment {
                             .add(index));
             record = record.toBuilder()
                     .setSourceRegion(item.getRegion())
+                    .setTransferMillis(
+                            precedesRebuild ? getRebuiltReleaseMillis(record, source) : record.getTransferMillis())
                     .clearRestrictions()
                     .build();
             String destination = directory.getFinalRegion(index);
@@ -250,13 +255,23 @@ final class Enrollment {
         }
         coveredByRestrictionId.forEach(coverage::retainDevices);
         recordsByDestination.forEach((destination, records) -> sendAdoption(destination, item.getRequestId(), records));
-        if (item.getSequence() <= cells.getCell(item.getRegion()).getRebuildSequence()) {
+        if (precedesRebuild) {
             // The cell applied this release before it had the devices.
             sendHistories(
                     item.getRegion(),
                     directory.findDevices(item.getChange().getReleaseDevices().getDeviceIdsList()),
                     nowMillis);
         }
+    }
+
+    /**
+     * The rebuild has ended the source's ownership, so a later time would leave a period without an owner. If the device has
+     * moved before, a restored cell may have answered with the record of an earlier release.
+     */
+    private long getRebuiltReleaseMillis(TransferRecord record, CellRecord source) {
+        return moves.hasMoves(record.getDevice().getDeviceId())
+                ? source.getRebuildMillis()
+                : Math.min(record.getTransferMillis(), source.getRebuildMillis());
     }
 
     Decision rotateKeys(String requestId, RotateKeys request) {
@@ -316,7 +331,7 @@ final class Enrollment {
                 nowMillis);
     }
 
-    /** A pending release counts as done at {@code nowMillis}. Its confirmation corrects that time. */
+    /** A pending release counts as done at {@code nowMillis}. Its confirmation may correct that time downward. */
     private void sendHistories(String region, RoaringBitmap devices, long nowMillis) {
         if (devices.isEmpty()) {
             return;
@@ -556,7 +571,9 @@ final class Enrollment {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
             directory.setOwner(index, region);
             String source = record.getSourceRegion();
-            if (entryVersion.getAsInt() > 1 && !source.isEmpty() && !source.equals(region)) {
+            if (entryVersion.getAsInt() > 1
+                    && !source.isEmpty()
+                    && (entryVersion.getAsInt() >= 4 || !source.equals(region))) {
                 TransferRecord move = MoveHistory.createMove(
                         directory.getDeviceId(index), source, record.getTransferMillis(), releaseEpoch);
                 if (entryVersion.getAsInt() >= 4) {

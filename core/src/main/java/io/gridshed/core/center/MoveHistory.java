@@ -10,7 +10,10 @@ import java.util.Map;
 
 /** Each device's changes of region, from which a rebuilt cell learns when it owned the device. */
 final class MoveHistory {
-    /** Oldest first. A move's destination is the source of the next, or else the device's present region. */
+    /**
+     * Oldest first. A move's destination is the source of the next, or else the device's present region. A removal and a
+     * re-enrollment count as one move, also within a region.
+     */
     private final Map<String, List<TransferRecord>> movesByDeviceId = new LinkedHashMap<>();
 
     /** @param releaseEpoch as in {@link OwnershipHistory} */
@@ -29,6 +32,10 @@ final class MoveHistory {
 
     List<TransferRecord> listLastMoves() {
         return movesByDeviceId.values().stream().map(List::getLast).toList();
+    }
+
+    boolean hasMoves(String deviceId) {
+        return movesByDeviceId.containsKey(deviceId);
     }
 
     void appendMove(TransferRecord move) {

@@ -104,6 +104,14 @@ final class RestoreApplier {
     void restoreOwnership(RestoreOwnership change) {
         Map<Long, Shadow> releasesByEpoch = new HashMap<>();
         var enrollment = new EnrollmentApplier(data, context);
+        if (data.header.getIsRestored()) {
+            releaseDevices(data.findOwnedDevices(
+                    change.getHistoriesList().stream()
+                            .filter(history -> history.getBoundaryMillisCount() % 2 == 0)
+                            .map(history -> history.getDevice().getDeviceId())
+                            .toList(),
+                    _ -> {}));
+        }
         for (OwnershipHistory history : change.getHistoriesList()) {
             String deviceId = history.getDevice().getDeviceId();
             int deviceIndex = data.registry.findDeviceIndex(deviceId);
@@ -160,6 +168,11 @@ final class RestoreApplier {
                 && ownership.getBoundaryMillis(2 * periodCount) == laterBoundaries.getFirst()) {
             sources.set(periodCount, ownership.getSourceRegions(periodCount));
         }
+        if (ownership.hasTransferRecord()
+                && ownership.getTransferRecord().getTransferMillis() > laterBoundaries.getLast()) {
+            // This cell has applied the release late. A restored center would take its time from the record.
+            ownership.getTransferRecordBuilder().setTransferMillis(laterBoundaries.getLast());
+        }
         return ownership
                 .clearBoundaryMillis()
                 .addAllBoundaryMillis(boundaries)
@@ -182,10 +195,15 @@ final class RestoreApplier {
                         spec.toBuilder().setIsCancelled(true).clearRevision().build(), /* isLocal= */ false));
     }
 
-    /** Ends the ownership of the devices that the center did not name. Their transfer records have epoch 0, and so outrank none. */
+    /** Ends the ownership of the devices that the center did not name. */
     void releaseUnconfirmedDevices() {
+        releaseDevices(data.devices.findOwnedDevices(this::isUnconfirmed));
+    }
+
+    /** The transfer records have epoch 0, and so outrank none. */
+    private void releaseDevices(RoaringBitmap devices) {
         ReleaseDevices.Builder release = ReleaseDevices.newBuilder();
-        for (int deviceIndex : data.devices.findOwnedDevices(this::isUnconfirmed)) {
+        for (int deviceIndex : devices) {
             release.addDeviceIds(data.registry.getDeviceId(deviceIndex));
         }
         new EnrollmentApplier(data, context.withEpoch(0)).releaseOwnership(release.build(), context.createResult());

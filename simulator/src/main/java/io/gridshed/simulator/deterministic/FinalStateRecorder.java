@@ -146,17 +146,12 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     }
 
     private void checkOwnerHasReading(SimulatedHome home, long startMillis, List<StoredReadings> holders) {
-
         boolean isAtOwner = holders.stream()
                 .anyMatch(store -> store.registry()
                         .isOwnedAt(
                                 store.registry().findDeviceIndex(home.deviceId),
                                 store.getOwnershipMillis(home.deviceId, startMillis)));
-        // A cell's loss can erase a stay that began with a re-enrollment. The reading must still be stored.
-        boolean mayLackOwner =
-                context.model().registry.findRegions(home.deviceId).contains("")
-                        && context.model().readings.mayPrecedeRebuild(new ReadingModel.Key(home.deviceId, startMillis));
-        if (!isAtOwner && (holders.isEmpty() || !mayLackOwner)) {
+        if (!isAtOwner) {
             context.observer()
                     .reportViolation(
                             "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"

@@ -1,0 +1,131 @@
+package io.gridshed.core.center;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.center.proto.CellIdentity;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.SnapshotPart;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cell that replaces a lost one while its device d1 leaves or returns. */
+class RebuiltOwnershipTest {
+    private static final long STEP_MILLIS = 60_000;
+
+    private final CenterFixture center = new CenterFixture();
+
+    @BeforeEach
+    void enrollDevice() {
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hasTheReleaseOfADepartedDeviceBeforeItServes(boolean isMovePending) {
+        List<SnapshotPart> backup = captureBackup();
+        long lostEpoch = center.getCell("north").getHeader().getEpoch();
+        requestRelease("south");
+        if (!isMovePending) {
+            center.deliverAllItems();
+        }
+
+        startRebuild(center.restoreCell("north", backup));
+        RegionStateMachine cell = center.getCell("north");
+        while (cell.getHeader().getIsRebuilding()) {
+            assertThat(center.deliverNextItem("north")).isTrue();
+        }
+
+        int deviceIndex = center.getCellIndex("north", "d1");
+        assertThat(cell.getRegistry().getDestinationRegion(deviceIndex)).isEqualTo("south");
+        assertThat(cell.getShadows().getEpoch(deviceIndex)).isGreaterThan(lostEpoch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesNoTimeWithoutAnOwnerIfAMoveIsPending(boolean hasBackup) {
+        List<SnapshotPart> backup = captureBackup();
+        requestRelease("south");
+
+        startRebuild(hasBackup ? center.restoreCell("north", backup) : center.createCell("north", "empty"));
+        center.deliverAllItems();
+
+        assertOneOwnerThroughout();
+    }
+
+    @Test
+    void ownsTheTimeSinceAReenrollmentThatFollowedTheBackup() {
+        startRebuild(center.restoreCell("north", reenrollAfterBackup()));
+        center.deliverAllItems();
+
+        assertOneOwnerThroughout();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownsAStayBetweenAReenrollmentAndARemovalThatFollowedTheBackup(boolean isRemovalPending) {
+        List<SnapshotPart> backup = reenrollAfterBackup();
+        long stayMillis = center.nowMillis;
+        requestRelease("");
+        if (!isRemovalPending) {
+            center.deliverAllItems();
+        }
+
+        startRebuild(center.restoreCell("north", backup));
+        center.deliverAllItems();
+
+        assertThat(isOwnedAt("north", stayMillis)).isTrue();
+        assertThat(isOwnedAt("north", center.nowMillis)).isFalse();
+        center.importDevices("south", "", "d1");
+        center.deliverAllItems();
+        assertOneOwnerThroughout();
+    }
+
+    /** Returns a backup in which the device is removed. */
+    private List<SnapshotPart> reenrollAfterBackup() {
+        requestRelease("");
+        center.deliverAllItems();
+        List<SnapshotPart> backup = captureBackup();
+        center.nowMillis += STEP_MILLIS;
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+        return backup;
+    }
+
+    private List<SnapshotPart> captureBackup() {
+        return center.getCell("north").captureSnapshot().toList();
+    }
+
+    private void requestRelease(String destination) {
+        center.nowMillis += STEP_MILLIS;
+        center.submitRequest(OperatorRequest.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d1").setDestinationRegion(destination)));
+    }
+
+    /** Lets time pass before and after the request, as a slow link does. */
+    private void startRebuild(CellIdentity cell) {
+        center.nowMillis += STEP_MILLIS;
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(cell));
+        center.sendEpoch("north");
+        center.nowMillis += STEP_MILLIS;
+    }
+
+    private void assertOneOwnerThroughout() {
+        for (long millis = CenterFixture.START_MILLIS; millis <= center.nowMillis; millis += 1000) {
+            assertThat(isOwnedAt("north", millis))
+                    .as("north owns offset_ms=%d unless south does", millis - CenterFixture.START_MILLIS)
+                    .isNotEqualTo(isOwnedAt("south", millis));
+        }
+    }
+
+    private boolean isOwnedAt(String region, long timeMillis) {
+        int deviceIndex = center.getCellIndex(region, "d1");
+        return deviceIndex >= 0 && center.getCell(region).getRegistry().isOwnedAt(deviceIndex, timeMillis);
+    }
+}
