@@ -12,6 +12,7 @@ import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.region.proto.DeviceCommand;
@@ -27,6 +28,9 @@ public final class DeviceStatusReader {
     /** The part of a lease that is left at least when its renewal is due. */
     private static final long MIN_REMAINING_LEASE_MILLIS =
             ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
+
+    private static final long MAX_LEASE_MILLIS =
+            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
     /** The region keeps an action only while it is desired. */
     private static final String EARLIER_ACTION = "the one that it was sent before the release";
@@ -64,6 +68,7 @@ public final class DeviceStatusReader {
                 .addAllCommands(findCommands(deviceIndex))
                 .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
         findCurtailment(deviceIndex, observation, desired, status.getCommandsList(), nowMillis)
+                .map(curtailment -> coverUnknownLease(curtailment, deviceIndex, observation, status.getCommandsList()))
                 .ifPresent(status::setCurtailment);
         long measurement = observation.getMeasurement();
         if (measurement != PowerMeasurement.UNKNOWN) {
@@ -190,6 +195,26 @@ public final class DeviceStatusReader {
             }
         }
         return longest.getEndMillis() > afterMillis ? Optional.of(longest.build()) : Optional.empty();
+    }
+
+    /** Until the device confirms a command since its adoption or the rebuild, it may hold a lease that this log lacks. */
+    private DeviceCurtailment coverUnknownLease(
+            DeviceCurtailment curtailment,
+            int deviceIndex,
+            DeviceObservation observation,
+            List<DeviceCommand> commands) {
+        long takeoverMillis = state.getHeader().getLogGapsList().stream()
+                .mapToLong(LogGap::getEndMillis)
+                .reduce(state.getRegistry().getLastAdoptionMillis(deviceIndex), Math::max);
+        boolean isReplaced = hasConfirmedCommand(deviceIndex, observation)
+                || commands.stream()
+                        .anyMatch(command -> command.getTimeMillis() > takeoverMillis
+                                && command.getIndex() <= observation.getConfirmedIndex());
+        return isReplaced
+                ? curtailment
+                : curtailment.toBuilder()
+                        .setEndMillis(Math.max(curtailment.getEndMillis(), takeoverMillis + MAX_LEASE_MILLIS))
+                        .build();
     }
 
     /** Bounds the end of each state of one assignment, from the one that the device has confirmed on. */

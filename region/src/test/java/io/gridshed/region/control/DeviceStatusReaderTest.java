@@ -12,8 +12,14 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.ActionSettings;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Duration;
 import java.time.Instant;
@@ -219,6 +225,36 @@ class DeviceStatusReaderTest {
     }
 
     @Test
+    void reportsTheLongestLeaseOfALostCellUntilTheDeviceConfirmsItsReplacement() {
+        advanceTo(END.minusSeconds(60));
+        applyChange(RegistryChange.newBuilder()
+                .setFinishRebuild(FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+
+        assertLongestLeaseUntilConfirmation();
+    }
+
+    @Test
+    void reportsTheLongestLeaseOfAFormerRegionUntilTheDeviceConfirmsItsPresentOne() {
+        advanceTo(END.minusSeconds(60));
+        confirmState(true);
+        applyChange(RegistryChange.newBuilder()
+                .setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
+        advanceTo(now.plusSeconds(10));
+        applyChange(RegistryChange.newBuilder()
+                .setAdoptDevices(AdoptDevices.newBuilder()
+                        .setEpoch(3)
+                        .addRecords(TransferRecord.newBuilder()
+                                .setDevice(control.getState().getRegistry().getDeviceRecord(0))
+                                .setSourceRegion("south")
+                                .setTransferMillis(now.toEpochMilli()))));
+        control.applyEntry(control.createEntry().setEventSpec(spec.toBuilder().setEventId("second")));
+        control.applyEntry(control.createEntry().setRound(ControlMessages.createFirstRound("second", 0)));
+
+        assertLongestLeaseUntilConfirmation();
+    }
+
+    @Test
     void withdrawsTheConfirmationOfADeviceWhoseLeaseExpiredWhileItWasOffline() {
         advanceTo(START);
         confirmState(true);
@@ -237,6 +273,17 @@ class DeviceStatusReaderTest {
         assertThat(getLiveState().commands().getLast())
                 .returns(false, DeviceDetails.Command::isCurtailment)
                 .returns(restoreTime, DeviceDetails.Command::start);
+    }
+
+    private void assertLongestLeaseUntilConfirmation() {
+        assertThat(getCurtailment().until()).isEqualTo(now.plus(Duration.ofMinutes(15)));
+        confirmState(true);
+        assertThat(getCurtailment().until()).isBetween(END, END.plus(WINDOW));
+    }
+
+    private void applyChange(RegistryChange.Builder change) {
+        long sequence = control.getState().getHeader().getLastCenterSequence() + 1;
+        control.applyEntry(control.createEntry().setRegistryChange(change.setCenterSequence(sequence)));
     }
 
     private void startAndCancel(Duration ramp) {
