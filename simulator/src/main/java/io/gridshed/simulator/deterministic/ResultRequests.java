@@ -86,10 +86,14 @@ final class ResultRequests extends RequestSource {
         }
     }
 
+    /** Also reads each list, so that the model knows which versions a region has, even if it refuses the request. */
     void requestRegionalResults() {
-        listAllEventIds()
-                .forEach(eventId ->
-                        SimulatedCluster.REGIONS.forEach(region -> fetchRegionalVersions("POST", eventId, region)));
+        for (String eventId : listAllEventIds()) {
+            for (String region : SimulatedCluster.REGIONS) {
+                fetchRegionalVersions("POST", eventId, region);
+                fetchRegionalVersions("GET", eventId, region);
+            }
+        }
     }
 
     void requestEventResults() {

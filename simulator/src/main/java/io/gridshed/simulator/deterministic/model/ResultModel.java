@@ -51,6 +51,9 @@ public final class ResultModel {
     private final Map<Version, Content> contents = new HashMap<>();
     private final Set<String> lostSites = new HashSet<>();
 
+    /** Versions whose rows were read before the loss of their region, and which its replacement has not listed. */
+    private final Set<Version> lostVersions = new HashSet<>();
+
     ResultModel(ReadingModel readings, ModelReport report) {
         this.readings = readings;
         this.report = report;
@@ -65,6 +68,7 @@ public final class ResultModel {
         for (PublishedManifest<?> published : versions) {
             var version = new Version(chain, published.manifest().version());
             listed.add(version);
+            lostVersions.remove(version);
             firstReadMicros.putIfAbsent(version, nowMicros);
             report.checkCase(
                     Promise.P8,
@@ -89,6 +93,9 @@ public final class ResultModel {
     /** Lets the versions of a lost site disappear. Their numbers must not be used again. */
     public void forgetVersions(String site) {
         lostSites.add(site);
+        contents.keySet().stream()
+                .filter(version -> version.chain().site().equals(site))
+                .forEach(lostVersions::add);
         firstReadMicros.keySet().removeIf(version -> version.chain().site().equals(site));
     }
 
@@ -168,10 +175,13 @@ public final class ResultModel {
                 report.checkCase(Promise.P7, other == null, () -> key + " counts in both " + other + " and " + version);
             }
         });
+        // A lost version stays the newest (docs/backup.md), so no later reading can enter it. checkRows covers the
+        // earlier ones.
         settled.forEach((version, content) -> content.missingKeys()
                 .forEach(key -> report.checkCase(
                         Promise.P7,
-                        findUpload(key, requestedMicros).isEmpty(),
+                        lostVersions.contains(version)
+                                || findUpload(key, requestedMicros).isEmpty(),
                         () -> version + " lacks the acknowledged reading " + key)));
         settled.forEach((version, content) -> {
             for (ReadingModel.Key key : content.windowKeys()) {
