@@ -1,6 +1,6 @@
 # `device show` named too early an end for an offline device after a rebuild
 
-**Found by** the deterministic simulation's comparison of the status with the devices, in 2 of 60 seeds.
+**Found by** the deterministic simulation's comparison of the status with the devices, in 4 of 200 seeds.
 
 **How it showed.** A device held a command of a lost cell and was offline. The rebuilt cell selected it again, and showed the end of its own command. The device stayed curtailed 5 s longer.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Within those 15 minutes, the end of an unconfirmed curtailment can be later than the true one.
 
-**Test.** The two `reportsTheLongestLeaseOf…` cases of `DeviceStatusReaderTest` failed without the fix.
+**Test.** The `reportsTheLongestLeaseOf…` cases of `DeviceStatusReaderTest`; the two for a finished rebuild and a move failed without the fix. Another seed showed the same in a restored cell before its rebuild.

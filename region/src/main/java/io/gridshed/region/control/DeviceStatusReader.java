@@ -12,7 +12,6 @@ import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.region.proto.DeviceCommand;
@@ -68,7 +67,8 @@ public final class DeviceStatusReader {
                 .addAllCommands(findCommands(deviceIndex))
                 .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
         findCurtailment(deviceIndex, observation, desired, status.getCommandsList(), nowMillis)
-                .map(curtailment -> coverUnknownLease(curtailment, deviceIndex, observation, status.getCommandsList()))
+                .map(curtailment ->
+                        coverUnknownLease(curtailment, deviceIndex, observation, status.getCommandsList(), nowMillis))
                 .ifPresent(status::setCurtailment);
         long measurement = observation.getMeasurement();
         if (measurement != PowerMeasurement.UNKNOWN) {
@@ -202,9 +202,11 @@ public final class DeviceStatusReader {
             DeviceCurtailment curtailment,
             int deviceIndex,
             DeviceObservation observation,
-            List<DeviceCommand> commands) {
+            List<DeviceCommand> commands,
+            long nowMillis) {
+        // A gap has no end until the rebuild has finished.
         long takeoverMillis = state.getHeader().getLogGapsList().stream()
-                .mapToLong(LogGap::getEndMillis)
+                .mapToLong(gap -> gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis())
                 .reduce(state.getRegistry().getLastAdoptionMillis(deviceIndex), Math::max);
         boolean isReplaced = hasConfirmedCommand(deviceIndex, observation)
                 || commands.stream()

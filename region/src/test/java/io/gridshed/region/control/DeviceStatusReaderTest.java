@@ -255,6 +255,14 @@ class DeviceStatusReaderTest {
     }
 
     @Test
+    void reportsTheLongestLeaseOfALostCellBeforeTheRebuild() {
+        advanceTo(END.minusSeconds(60));
+        control.getState().detachFromCell(control.getState().getAppliedIndex() + 1, now.toEpochMilli());
+
+        assertThat(getCurtailment().until()).isEqualTo(now.plus(Duration.ofMinutes(15)));
+    }
+
+    @Test
     void withdrawsTheConfirmationOfADeviceWhoseLeaseExpiredWhileItWasOffline() {
         advanceTo(START);
         confirmState(true);
