@@ -108,13 +108,15 @@ public final class LocalOperations {
                 .filter(LocalAction::hasAddRestriction)
                 .map(LocalAction::getAddRestriction);
         first.map(Restriction::getRestrictionId).ifPresent(restriction::setRestrictionId);
+        LocalAction.Builder requested = action.clone().setAddRestriction(restriction);
         // A replay must equal the first attempt, although other spellings may have been enrolled or removed since.
         restriction
                 .clearHomeIds()
                 .addAllHomeIds(first.<List<String>>map(Restriction::getHomeIdsList)
                         .filter(homeIds -> Spellings.addsOnlySpellings(homeIds, request.homeIds()))
                         .orElseGet(() -> state.listHomeSpellings(request.homeIds())));
-        commitChange(action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
+        commitChange(
+                requested, action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
         return createResponse(action, null, null, restriction.getRestrictionId());
     }
 
@@ -276,17 +278,33 @@ public final class LocalOperations {
                 .setCancel(cancel.setRampMillis(request.getRampMillis()));
     }
 
-    /** Commits {@code action} or, if its subject is unknown, its refusal. */
     private void commitChange(LocalAction.Builder action, String name, Supplier<Optional<String>> findUnknownSubject) {
+        commitChange(action, action, name, findUnknownSubject);
+    }
+
+    /**
+     * Commits {@code action} or, if its subject is unknown, its refusal.
+     *
+     * @param requested {@code action} without the values that depend on the cell's state. It identifies a refused request.
+     */
+    private void commitChange(
+            LocalAction.Builder requested,
+            LocalAction.Builder action,
+            String name,
+            Supplier<Optional<String>> findUnknownSubject) {
         Optional<String> refusal = isNewRequest(action) ? findUnknownSubject.get() : Optional.empty();
-        ControlResult result = control.applyLocalAction(refusal.map(detail -> createRefusedAction(action, name, detail))
-                        .orElseGet(action::build))
+        ControlResult result = control.applyLocalAction(
+                        refusal.map(detail -> createRefusedAction(requested, name, detail))
+                                .orElseGet(action::build))
                 .join();
         if (result.getRejection() == Rejection.REJECTION_UNKNOWN_DEVICE) {
-            result = control.applyLocalAction(createRefusedAction(action, name, result.getDetail()))
+            result = control.applyLocalAction(createRefusedAction(requested, name, result.getDetail()))
                     .join();
         }
-        checkDecision(action, result);
+        boolean isRefused = state.findAuditRecord(action.getRequestId())
+                .filter(record -> record.getAction().hasRefusedAction())
+                .isPresent();
+        checkDecision(isRefused ? requested : action, result);
     }
 
     private static LocalAction createRefusedAction(LocalAction.Builder action, String name, String detail) {

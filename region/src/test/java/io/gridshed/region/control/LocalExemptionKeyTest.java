@@ -119,6 +119,20 @@ class LocalExemptionKeyTest {
     }
 
     @Test
+    void replaysTheRefusalOfAHomeAfterAnotherSpellingIsEnrolled() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        enrollInHome(control, 3, "H9");
+        assertThatThrownBy(() -> exemptHome(control, "h9")).hasMessageContaining("has no home_id=h9");
+
+        enrollInHome(control, 4, "H-9");
+
+        assertThatThrownBy(() -> exemptHome(control, "h9")).hasMessageContaining("has no home_id=h9");
+        assertThatThrownBy(() -> exemptHome(control, "H9")).hasMessageContaining("different request");
+    }
+
+    @Test
     void keepsARefusalFinalForItsKey() {
         clock.applySamples(List.of(), 0);
         clock.applySamples(List.of(), 0);
