@@ -13,11 +13,14 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.LostPeriod;
+import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 
@@ -83,17 +86,28 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
                 .build();
     }
 
-    /** A region that cancelled locally has a shorter window than the others, so this spans them all. */
+    /**
+     * A region that cancelled locally has a shorter window than the others, so this spans them all. An empty window is left
+     * out, because it lies at the time of a cancel or a rebuild, which can be days from the event.
+     */
     private static IntervalPeriod getWindow(ResultVersion version) {
-        Range<Instant> window = version.regions().stream()
-                .map(regional -> regional.manifest().parameters())
-                .map(parameters -> Range.closed(parameters.windowStart(), parameters.windowEnd()))
+        List<RegionalManifest> manifests =
+                version.regions().stream().map(regional -> regional.manifest()).toList();
+        Range<Instant> window = manifests.stream()
+                .map(RegionalManifest::parameters)
+                .map(parameters -> Range.closedOpen(parameters.windowStart(), parameters.windowEnd()))
+                .filter(range -> !range.isEmpty())
                 .reduce(Range::span)
-                .orElseThrow();
+                .orElseGet(() -> Range.singleton(Collections.min(Lists.transform(manifests, ResultReports::getStart))));
         return new IntervalPeriod(
                 window.lowerEndpoint().toString(),
                 Duration.between(window.lowerEndpoint(), window.upperEndpoint()).toString(),
                 null);
+    }
+
+    private static Instant getStart(RegionalManifest manifest) {
+        LostPeriod lostPeriod = manifest.lostPeriod();
+        return lostPeriod == null ? manifest.parameters().windowStart() : lostPeriod.start();
     }
 
     private static ValuesMap createPayload(String type, Object value) {

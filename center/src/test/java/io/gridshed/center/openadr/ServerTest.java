@@ -14,6 +14,7 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.ResultStage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -346,6 +347,21 @@ class ServerTest {
                 .isEqualTo(403);
         assertThat(center.sendRequest("POST", "/reports", reports.get(0)).status())
                 .isEqualTo(400);
+    }
+
+    @Test
+    void reportsThePeriodOfALostEventInsteadOfTheTimeOfTheRebuild() {
+        String eventId = createEvent(NOW, 500);
+        var verified = new TestCenter.RegionalWindow(START, START.plusSeconds(600), null);
+        var lost = new TestCenter.RegionalWindow(
+                START.plusSeconds(86_400), START.plusSeconds(86_400), new LostPeriod(START, START.plusSeconds(600)));
+        center.publishResult(eventId, ResultStage.PROVISIONAL, 80_000, List.of(lost, verified));
+        center.publishResult(eventId, ResultStage.FINAL, 0, List.of(lost));
+
+        JsonNode reports = center.sendGet("/reports?eventID=" + eventId).body();
+
+        assertThat(reports.findValuesAsText("start")).containsExactly(START.toString(), START.toString());
+        assertThat(reports.findValuesAsText("duration")).containsExactly("PT10M", "PT0S");
     }
 
     @Test

@@ -25,6 +25,7 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultTotals;
@@ -63,6 +64,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
 
 /** A center with its HTTPS server, on an in-memory log and a manual wall clock, and scripted regions of 1 MW. */
 final class TestCenter implements Closeable {
@@ -256,42 +258,50 @@ final class TestCenter implements Closeable {
     }
 
     void publishResult(String eventId, ResultStage stage, long shedWh) {
+        publishResult(eventId, stage, shedWh, List.of(new RegionalWindow(START, START.plusSeconds(600), null)));
+    }
+
+    record RegionalWindow(
+            Instant start, Instant end, @Nullable LostPeriod lostPeriod) {}
+
+    void publishResult(String eventId, ResultStage stage, long shedWh, List<RegionalWindow> windows) {
         List<ResultVersion> versions = versionsByEventId.computeIfAbsent(eventId, _ -> new CopyOnWriteArrayList<>());
         int version = versions.size() + 1;
         var totals = new ResultTotals(
                 10, 10, shedWh, 0, shedWh - 500, shedWh + 500, 0, 0, 0, 0, Map.of(), null, null, null, null);
-        var parameters = new VerificationParameters(
-                BaselineMethod.CONTROL_GROUP,
-                START,
-                START.plusSeconds(600),
-                300,
-                ZoneOffset.UTC,
-                List.of(),
-                List.of(),
-                0,
-                150);
-        var regional = new RegionalManifest(
-                1,
-                eventId,
-                "north",
-                version,
-                "",
-                stage,
-                "",
-                START,
-                new RegionalManifest.Cut(1, 1),
-                parameters,
-                1,
-                "",
-                totals,
-                List.of(),
-                /* intervals= */ null,
-                /* lostPeriod= */ null);
+        PrivateKey key = context.secrets().readResultsKey();
+        var regionalResults = windows.stream()
+                .map(window -> new RegionalManifest(
+                        1,
+                        eventId,
+                        "north",
+                        version,
+                        "",
+                        stage,
+                        "",
+                        START,
+                        new RegionalManifest.Cut(1, 1),
+                        new VerificationParameters(
+                                BaselineMethod.CONTROL_GROUP,
+                                window.start(),
+                                window.end(),
+                                300,
+                                ZoneOffset.UTC,
+                                List.of(),
+                                List.of(),
+                                0,
+                                150),
+                        1,
+                        "",
+                        totals,
+                        List.of(),
+                        /* intervals= */ null,
+                        window.lostPeriod()))
+                .map(regional -> ResultEncoding.signManifest(regional, key))
+                .toList();
         var manifest = new EventManifest(
                 1, eventId, version, "", stage, "", START.plusSeconds(version), List.of(), List.of(), totals);
-        PrivateKey key = context.secrets().readResultsKey();
-        versions.add(new ResultVersion(
-                ResultEncoding.signManifest(manifest, key), List.of(ResultEncoding.signManifest(regional, key))));
+        versions.add(new ResultVersion(ResultEncoding.signManifest(manifest, key), regionalResults));
     }
 
     String getBaseUrl() {
