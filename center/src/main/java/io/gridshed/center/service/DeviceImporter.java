@@ -284,10 +284,10 @@ public final class DeviceImporter {
                     staged.getRowCount(DeviceRows.Change.UPDATED),
                     staged.getRowCount(DeviceRows.Change.UNCHANGED),
                     committedCount,
-                    state.getOutbox().countItems(regions, lastSequence),
+                    state.getOutbox().countChanges(regions, lastSequence),
                     staged.getRowCountByRegion(),
                     regions.stream()
-                            .filter(region -> state.getOutbox().countItems(List.of(region), lastSequence) > 0)
+                            .filter(region -> state.getOutbox().countChanges(List.of(region), lastSequence) > 0)
                             .toList(),
                     staged.getIgnoredColumns())));
         }

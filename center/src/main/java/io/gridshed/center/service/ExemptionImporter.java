@@ -251,7 +251,7 @@ public final class ExemptionImporter {
             long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             List<String> regions = findPendingRegions(lastSequence);
             Function<CenterState, Integer> countPending =
-                    state -> state.getOutbox().countItems(regions, lastSequence);
+                    state -> state.getOutbox().countChanges(regions, lastSequence);
             Duration stallDuration = Duration.ZERO;
             while (stallDuration.compareTo(settings.exemptionTimeout()) < 0) {
                 int pendingCount = replica.readState(countPending);

@@ -67,7 +67,7 @@ public final class RegionService {
                     status.map(RegionStatus::getOnlineCount).orElse(null),
                     status.map(RegionStatus::getExemptCount).orElse(null),
                     status.map(RegionStatus::getOptedOutCount).orElse(null),
-                    state.getOutbox().countChanges(region),
+                    state.getOutbox().countChanges(List.of(region), Long.MAX_VALUE),
                     state.getEvents().listDeliveries().stream()
                             .filter(delivery -> delivery.region().equals(region))
                             .map(delivery -> delivery.spec().getEventId())

@@ -105,11 +105,16 @@ public final class Outbox {
                 .sum();
     }
 
-    /** Returns the number of items that have an effect in {@code region}. */
-    public int countChanges(String region) {
-        return (int) getItems(region).values().stream()
-                .filter(item -> !item.getChange().hasStoreRecoveryRecord())
-                .count();
+    /** Like {@link #countItems}, but without recovery records, which have no effect in a region. */
+    public int countChanges(Collection<String> regions, long maxSequence) {
+        return regions.stream()
+                .mapToInt(region -> (int) streamChanges(region, maxSequence).count())
+                .sum();
+    }
+
+    private Stream<OutboxItem> streamChanges(String region, long maxSequence) {
+        return getItems(region).headMap(maxSequence, true).values().stream()
+                .filter(item -> !item.getChange().hasStoreRecoveryRecord());
     }
 
     /** Returns the number of items of all regions that enroll devices. */
@@ -122,12 +127,13 @@ public final class Outbox {
 
     /**
      * Returns a number that falls whenever one of {@code regions} confirms an item up to {@code maxSequence}, and is 0 once
-     * none remains. Unlike {@link #countItems}, it reads only the first item of each region.
+     * only recovery records remain. Unlike {@link #countChanges}, it reads only up to the first change of each region.
      */
     public long computeBacklog(Collection<String> regions, long maxSequence) {
         return regions.stream()
+                .filter(region -> streamChanges(region, maxSequence).findAny().isPresent())
                 .flatMap(region -> findNextItem(region, 0).stream())
-                .mapToLong(item -> Math.max(0, maxSequence - item.getSequence() + 1))
+                .mapToLong(item -> maxSequence - item.getSequence() + 1)
                 .sum();
     }
 
