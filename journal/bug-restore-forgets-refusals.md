@@ -14,7 +14,7 @@ whose outbox sequence is above the backup's, so a stale cell cannot revive a del
 **Rejected.**
 - Refusing unknown tokens at a restored center: the regions would still accept them, and working tokens would stop.
 - Copying the decisions of accepted registry changes: one region can hold the decision while the change to another is lost, and the replay would acknowledge it.
-- Recreating an event that no cell has: its share may have been cancelled in a region that was lost too. Its decision and OpenADR object are dropped with it.
+- Recreating an event that no cell has: its share may have been cancelled in a region that was lost too. Its decision and OpenADR object are dropped with it. A [replacement](bug-restore-misapplies-pending-event-change.md) is recreated.
 - Waiting for the copy without a limit: a center that reaches no region could then refuse nothing.
 
 **What remains.** A record that has reached no region is lost with the center. The restored center's inputs are then those of a request that was never made.

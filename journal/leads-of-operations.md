@@ -25,6 +25,10 @@ Independent tests left these observations and suspicions untried, or saw them on
 | An event identifier that is used again is never paid, or blocks the statement | Fixed | [Entry](bug-reused-event-identifier-blocks-statements.md) |
 | Five passes of forwarded readings discard the backup | Fixed | [Entry](bug-backup-discarded-after-forwarding.md) |
 | A disk copy that restarts after a copied center has reached it counts as live | Fixed | It keeps its first start, which precedes that contact: [entry](bug-disk-copy-credits-twice.md). Not run with a copied center. |
+| A pending postponement is dropped by a restore after the earlier start | Fixed | [Entry](bug-restore-misapplies-pending-event-change.md) |
+| The replay of a region's refused home exemption gets 422 | Fixed | [Entry](bug-refused-home-exemption-replay.md) |
+| The recovery record of a `cancel-all` has the scope of every event | Fixed | Two events with 5,000 feeders each gave 128 kB. It now has only their revisions and shares: `RecoveryRecordsTest.copiesTheDecisionOfACancelAllWithoutTheScopesOfItsEvents`. |
+| A statement reports no missing result for an event that its only region, once restored, ended before its start | Open, by the code; not run | The event's hard end precedes its start, so `no_result` is left out until the region has published a version. That version has the `lost_period`, and the next statement lists it. |
 | Expired certificates, five voters, and going back to 0.1.0 from a backup | Not run | |
 
 ## Limits that no test can show

@@ -543,6 +543,13 @@ final class CenterRecovery {
                 .setCommandLimitPercent(newest.getCommandLimitPercent())
                 .setPriority(newest.getPriority());
         Map<String, Share> shares = new TreeMap<>(event.getSharesMap());
+        // An open share follows the amends of the target that its region has missed.
+        shares.replaceAll((_, share) -> EventTable.isClosed(share)
+                ? share
+                : share.toBuilder()
+                        .setWatts(EventRecordMerger.scaleWatts(
+                                share.getWatts(), event.getTargetWatts(), newest.getTotalTargetWatts()))
+                        .build());
         copiesByRegion.forEach((region, copy) -> {
             EventSpec spec = copy.getSpec();
             if (spec.getIsCancelled() && !copy.isCancelledLocally()) {
@@ -560,7 +567,13 @@ final class CenterRecovery {
                                         copy.isCancelledLocally()
                                                 ? copy.getHardEndMillis()
                                                 : known.getLocalHardEndMillis())
-                                .setWatts(spec.getTargetWatts())
+                                .setWatts(
+                                        copy.isRunning()
+                                                ? EventRecordMerger.scaleWatts(
+                                                        spec.getTargetWatts(),
+                                                        spec.getTotalTargetWatts(),
+                                                        newest.getTotalTargetWatts())
+                                                : spec.getTargetWatts())
                                 .setDeliveredRevision(spec.getRevision())
                                 .setAppliedRevision(spec.getRevision())
                                 .setIsCancelledLocally(known.getIsCancelledLocally() || copy.isCancelledLocally())
@@ -569,7 +582,7 @@ final class CenterRecovery {
         });
         shares.forEach((region, share) -> event.putShares(
                 region, share.toBuilder().setRevision(newest.getRevision()).build()));
-        // The shares need not add up to the target, since a closed or undelivered one misses later amends.
+        // The shares need not add up to the target, since a closed one misses later amends.
         long targetWatts = newest.getTotalTargetWatts() > 0
                 ? newest.getTotalTargetWatts()
                 : shares.values().stream().mapToLong(Share::getWatts).sum();

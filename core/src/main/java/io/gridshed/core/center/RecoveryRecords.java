@@ -2,7 +2,6 @@ package io.gridshed.core.center;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrObject;
@@ -39,13 +38,14 @@ final class RecoveryRecords {
     void sendRecords(OperatorRequest request, Decision decision, List<OpenAdrObject> changedObjects) {
         Collection<String> regions = center.getCells().getRegions();
         for (EventRecord event : decision.getEventsList()) {
-            // The cells have replaced_event_ids, which can be long.
             sendRecord(
                     regions,
                     "",
                     "event " + event.getEventId(),
                     SnapshotRecord.newBuilder()
-                            .setEvent(event.toBuilder().clearReplacedEventIds().clearOmittedReplacedCount()));
+                            .setEvent(center.getEvents()
+                                    .findEvent(event.getEventId())
+                                    .orElseThrow()));
         }
         List<OpenAdrObject> objects = changedObjects.stream()
                 .filter(object -> object.getType() != OpenAdrObject.Type.TYPE_REPORT)
@@ -67,8 +67,23 @@ final class RecoveryRecords {
                     regions,
                     decision.getRequestId(),
                     "decision " + decision.getRequestId(),
-                    SnapshotRecord.newBuilder().setDecision(decision));
+                    SnapshotRecord.newBuilder().setDecision(reduceDecision(decision)));
         }
+    }
+
+    /** A replay describes an event only if it is the only one. Of several, whose scopes can be large, it reads the progress. */
+    private static Decision reduceDecision(Decision decision) {
+        if (decision.getEventsCount() <= 1) {
+            return decision;
+        }
+        Decision.Builder reduced = decision.toBuilder().clearEvents();
+        decision.getEventsList()
+                .forEach(event -> reduced.addEventsBuilder()
+                        .setEventId(event.getEventId())
+                        .setRevision(event.getRevision())
+                        .setIsCancelled(event.getIsCancelled())
+                        .putAllShares(event.getSharesMap()));
+        return reduced.build();
     }
 
     /** Sends the tokens and the unfinished OpenADR objects to a cell that has lost its records. */
@@ -114,7 +129,7 @@ final class RecoveryRecords {
 
     /**
      * Merges the records that are newer than the backup, once the cells' events are merged. An event that no cell has stays
-     * lost, and so do the objects and decisions that name it.
+     * lost unless it replaces another, and so do the objects and decisions that name it.
      */
     void mergeRecords(Stream<RecoveryRecord> records) {
         Map<String, SnapshotRecord> newestByKey = new LinkedHashMap<>();
@@ -125,7 +140,11 @@ final class RecoveryRecords {
                                 SnapshotRecord.parser(), record.getContent().toByteArray(), "A recovery record")));
         Collection<SnapshotRecord> newest = newestByKey.values();
         newest.stream().filter(SnapshotRecord::hasToken).forEach(record -> mergeToken(record.getToken()));
-        newest.stream().filter(SnapshotRecord::hasEvent).forEach(record -> mergeEvent(record.getEvent()));
+        newest.stream()
+                .filter(SnapshotRecord::hasEvent)
+                .map(SnapshotRecord::getEvent)
+                .sorted(Comparator.comparingLong(EventRecord::getEventNumber))
+                .forEachOrdered(new EventRecordMerger(center.getEvents())::mergeRecord);
         newest.stream()
                 .filter(SnapshotRecord::hasOpenadrObject)
                 .map(SnapshotRecord::getOpenadrObject)
@@ -149,47 +168,6 @@ final class RecoveryRecords {
         policies.putToken(token.toBuilder().setIsRevoked(isRevoked).build());
         if (token.getIsRevoked() && !isRevoked) {
             policies.revokeToken("", token.getTokenId());
-        }
-    }
-
-    /** Adds what a cell's revision lacks, and repeats a cancel or amend that had reached no surviving region of the event. */
-    private void mergeEvent(EventRecord record) {
-        EventTable events = center.getEvents();
-        EventRecord known = events.findEvent(record.getEventId()).orElse(null);
-        if (known == null) {
-            return;
-        }
-        EventRecord current = events.putEvent(known.toBuilder()
-                .setName(record.getName())
-                .clearNamedRegions()
-                .addAllNamedRegions(record.getNamedRegionsList())
-                .clearLeftOutRegions()
-                .addAllLeftOutRegions(record.getLeftOutRegionsList())
-                .setQuotedCapacityWatts(record.getQuotedCapacityWatts())
-                .setUnreportedRatedWatts(record.getUnreportedRatedWatts())
-                .build());
-        if (record.getRevision() <= current.getRevision()) {
-            return;
-        }
-        events.putEvent(
-                current.toBuilder().setRevision(record.getRevision() - 1).build());
-        if (record.getIsCancelled()) {
-            events.cancelEvent(
-                    events.findEvent(record.getEventId()).orElseThrow(),
-                    record.getCancelRampMillis(),
-                    record.getCancelMillis());
-            return;
-        }
-        AmendEvent amend = AmendEvent.newBuilder()
-                .setEventId(record.getEventId())
-                .setTargetWatts(record.getTargetWatts())
-                .setStartMillis(record.getStartMillis())
-                .setEndMillis(record.getEndMillis())
-                .setRestoreWindowMillis(record.getRestoreWindowMillis())
-                .setCommandLimitPercent(record.getCommandLimitPercent())
-                .build();
-        if (events.amendEvent(amend, nowMillis, /* isReversible= */ true).hasRefusal()) {
-            events.putEvent(current);
         }
     }
 

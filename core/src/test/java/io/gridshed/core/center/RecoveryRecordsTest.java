@@ -2,6 +2,7 @@ package io.gridshed.core.center;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CreateEvent;
@@ -15,9 +16,15 @@ import io.gridshed.core.center.proto.PolledOrigin;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TargetStep;
 import io.gridshed.core.center.proto.TokenRecord;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restored center gets back from the records that the cells keep for it. */
 class RecoveryRecordsTest {
@@ -106,6 +113,181 @@ class RecoveryRecordsTest {
                 .isEqualTo(100);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deliversTheShareOfAnAmendThatOnlyAnotherRegionHasApplied(boolean hasRecords) {
+        center.submitRequest(createTwoRegionRequest());
+        center.deliverEvents("north", "south");
+        center.submitRequest(createAmendRequest(50));
+        center.deliverEvents("south");
+        if (hasRecords) {
+            center.deliverAllItems();
+        }
+
+        center.restoreCenter(backup);
+        center.deliverEvents("north", "south");
+
+        assertThat(getSpec("north", "E1").getTargetWatts()).isEqualTo(25);
+        assertThat(getSpec("south", "E1").getTargetWatts()).isEqualTo(25);
+    }
+
+    @Test
+    void deliversTheWeightedSharesOfAPendingAmend() {
+        center.submitRequest(createTwoRegionRequest());
+        center.deliverEvents("north", "south");
+        OperatorRequest.Builder amend = createAmendRequest(400);
+        amend.getAmendEventBuilder().putShareWeights("north", 3).putShareWeights("south", 1);
+        center.submitRequest(amend);
+        center.deliverEvents("south");
+
+        restoreCenter();
+
+        assertThat(center.getProgress(center.submitRequest(amend)).pendingRegions())
+                .containsExactly("north");
+        center.deliverEvents("north");
+        assertThat(getSpec("north", "E1").getTargetWatts()).isEqualTo(300);
+    }
+
+    @Test
+    void deliversAPendingEarlierEndThatHasPassed() {
+        center.submitRequest(createEventRequest());
+        center.deliverEvents("north");
+        OperatorRequest.Builder amend = createAmendRequest(200);
+        amend.getAmendEventBuilder().setEndMillis(START_MILLIS + 60_000);
+        center.submitRequest(amend);
+        center.nowMillis += 120_000;
+
+        restoreCenter();
+
+        assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(END_MILLIS);
+        center.deliverEvents("north");
+        assertThat(getSpec("north", "E1").getEndMillis()).isEqualTo(START_MILLIS + 60_000);
+        assertThat(center.getProgress(center.submitRequest(amend)).effectiveRegions())
+                .containsExactly("north");
+    }
+
+    @Test
+    void deliversAPendingPostponementAfterTheEarlierStart() {
+        OperatorRequest.Builder creation = createEventRequest();
+        creation.getCreateEventBuilder().getEventBuilder().setStartMillis(START_MILLIS + 60_000);
+        center.submitRequest(creation);
+        center.deliverEvents("north");
+        OperatorRequest.Builder amend = createAmendRequest(200);
+        amend.getAmendEventBuilder().setStartMillis(START_MILLIS + 600_000);
+        center.submitRequest(amend);
+        center.nowMillis += 120_000;
+
+        restoreCenter();
+        center.deliverEvents("north");
+
+        assertThat(getSpec("north", "E1").getStartMillis()).isEqualTo(START_MILLIS + 600_000);
+    }
+
+    @Test
+    void revertsARecoveredExtensionThatArrivesAfterTheEnd() {
+        center.submitRequest(createEventRequest());
+        center.deliverEvents("north");
+        OperatorRequest.Builder amend = createAmendRequest(200);
+        amend.getAmendEventBuilder().setEndMillis(END_MILLIS + 600_000);
+        center.submitRequest(amend);
+        center.nowMillis = END_MILLIS;
+
+        restoreCenter();
+        center.deliverEvents("north");
+
+        assertThat(getEvent().getEndMillis()).isEqualTo(END_MILLIS);
+        assertThat(center.getProgress(center.submitRequest(amend)).refusedRegions())
+                .containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"west", "south"})
+    void deliversBothPartsOfAPendingOpenAdrReplacement(String reachableRegion) {
+        center.submitRequest(createTwoRegionRequest()
+                .setOpenadrChange(OpenAdrChange.newBuilder().setObject(POLLED_EVENT)));
+        center.deliverEvents("north", "south");
+        OpenAdrObject.Builder amended = POLLED_EVENT.toBuilder().setChangeCount(2);
+        amended.getLinkBuilder().addEventIds("E1-2").setActiveEventId("E1-2");
+        OperatorRequest.Builder replacement = createTwoRegionRequest().setRequestId("replace");
+        replacement.getCreateEventBuilder().getEventBuilder().setEventId("E1-2").addReplacedEventIds("E1");
+        replacement.getOpenadrChangeBuilder().setObject(amended).addCancelledEventIds("E1");
+        center.submitRequest(replacement);
+        center.deliverEvents(reachableRegion);
+
+        restoreCenter();
+        center.deliverEvents("north", "south");
+
+        assertThat(findPolledEvent()).contains(amended.build());
+        for (String region : List.of("north", "south")) {
+            assertThat(getSpec(region, "E1").getIsCancelled()).isTrue();
+            assertThat(getSpec(region, "E1-2").getIsCancelled()).isFalse();
+            assertThat(getSpec(region, "E1-2").getTargetWatts()).isEqualTo(100);
+            assertThat(getSpec(region, "E1-2").getReplacedEventIdsList()).containsExactly("E1");
+        }
+    }
+
+    @Test
+    void startsNoRecoveredShareInARegionThatWasLostWithTheCenter() {
+        center.submitRequest(createTwoRegionRequest());
+        center.deliverEvents("north", "south");
+        center.deliverAllItems();
+        center.createCell("north", "empty");
+
+        center.state = new CenterState(new ResultVersionChains());
+        backup.forEach(center.state::restoreRecord);
+        center.state.recoverFromCells(Maps.toMap(CenterFixture.REGIONS, center::getCell), center.nowMillis, "");
+        center.rebuildCell("north");
+        center.deliverEvents("north", "south");
+
+        assertThat(getEvent().getSharesOrThrow("north").getIsCancelledLocally()).isTrue();
+        assertThat(center.getCell("north").findEvent("E1").filter(RegionEvent::isRunning))
+                .isEmpty();
+        assertThat(center.getCell("south").findEvent("E1").filter(RegionEvent::isRunning))
+                .isPresent();
+    }
+
+    @Test
+    void copiesTheDecisionOfACancelAllWithoutTheScopesOfItsEvents() {
+        List<String> feeders =
+                IntStream.range(0, 5000).mapToObj(index -> "feeder-" + index).toList();
+        for (String eventId : List.of("E1", "E2")) {
+            OperatorRequest.Builder creation = createEventRequest().setRequestId(eventId);
+            creation.getCreateEventBuilder()
+                    .getEventBuilder()
+                    .setEventId(eventId)
+                    .getScopeBuilder()
+                    .addAllFeeders(feeders);
+            center.submitRequest(creation);
+        }
+        center.deliverEvents("north");
+        OperatorRequest.Builder cancel =
+                OperatorRequest.newBuilder().setTokenId("t-1").setCancelEvents(CancelEvents.getDefaultInstance());
+        center.submitRequest(cancel);
+
+        restoreCenter();
+        center.deliverEvents("north");
+
+        Decision recovered = center.state.findDecision(cancel.getRequestId()).orElseThrow();
+        assertThat(recovered.getSerializedSize()).isLessThan(1000);
+        assertThat(center.getProgress(recovered).effectiveRegions()).containsExactly("north");
+    }
+
+    @Test
+    void countsNoRecordAsAPendingChange() {
+        Outbox outbox = center.state.getOutbox();
+        center.submitRequest(createAmendRequest(100));
+
+        assertThat(outbox.countItems(List.of("north"), Long.MAX_VALUE)).isPositive();
+        assertThat(outbox.countChanges(List.of("north"), Long.MAX_VALUE)).isZero();
+        assertThat(outbox.computeBacklog(List.of("north"), outbox.getLastSequence()))
+                .isZero();
+
+        center.importDevices("north", "H1", "d1");
+
+        assertThat(outbox.computeBacklog(List.of("north"), outbox.getLastSequence()))
+                .isPositive();
+    }
+
     @Test
     void recoversAnOpenAdrEventFromARebuiltCell() {
         createPolledEvent();
@@ -182,6 +364,10 @@ class RecoveryRecordsTest {
         return center.state.getOpenAdr().findObject(OpenAdrObject.Type.TYPE_EVENT, "E1");
     }
 
+    private EventSpec getSpec(String region, String eventId) {
+        return center.getCell(region).findEvent(eventId).orElseThrow().getSpec();
+    }
+
     private EventRecord getEvent() {
         return center.state.getEvents().findEvent("E1").orElseThrow();
     }
@@ -199,6 +385,15 @@ class RecoveryRecordsTest {
                                 .setStartMillis(START_MILLIS)
                                 .setEndMillis(END_MILLIS))
                         .putCapacityWatts("north", 900));
+    }
+
+    private static OperatorRequest.Builder createTwoRegionRequest() {
+        OperatorRequest.Builder request = createEventRequest();
+        request.getCreateEventBuilder()
+                .putCapacityWatts("south", 900)
+                .getEventBuilder()
+                .addNamedRegions("south");
+        return request;
     }
 
     private static OperatorRequest.Builder createAmendRequest(long targetWatts) {
