@@ -25,3 +25,8 @@ Bundles have to be made a second time, after `set-members`.
 ## Tests
 
 `SoleVoterReplacementTest`.
+
+## A regression
+
+An independent test of this fix gave up a replacement, and later enlarged the site. The mark was still there, so `set-members` removed the running voter, and a cancel stayed pending.
+The mark now names the successor, and counts only while that is a voter in `cluster.yaml` (`PendingReplacementTest`).

@@ -102,7 +102,7 @@ final class AddNodeCommand implements Callable<Integer> {
         SecretGenerator.issueNodeCertificate(directory.getSecrets(), node, SystemTimeSource.INSTANCE.getInstant());
         directory.writeConfig(newConfig);
         if (replacedSoleVoter != null) {
-            PendingReplacement.markNode(directory, replacedSoleVoter);
+            PendingReplacement.markNode(directory, replacedSoleVoter, node);
         }
         command.commandLine()
                 .getOut()

@@ -6,6 +6,7 @@ import io.gridshed.client.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,14 +16,22 @@ import java.util.Optional;
 public final class PendingReplacement {
     private PendingReplacement() {}
 
-    static void markNode(ClusterDirectory directory, NodeConfig node) throws IOException {
-        Files.writeString(getMarkerFile(directory, node), "");
+    static void markNode(ClusterDirectory directory, NodeConfig node, NodeConfig successor) throws IOException {
+        Files.writeString(getMarkerFile(directory, node), successor.id());
     }
 
-    public static Optional<NodeConfig> findMarkedVoter(ClusterDirectory directory, ClusterConfig config, String site) {
-        return config.getVoters(site).stream()
-                .filter(voter -> config.getVoters(site).size() > 1 && Files.exists(getMarkerFile(directory, voter)))
-                .findFirst();
+    /** A mark lapses when its successor leaves cluster.yaml, since no identifier is used twice. */
+    public static Optional<NodeConfig> findMarkedVoter(ClusterDirectory directory, ClusterConfig config, String site)
+            throws IOException {
+        List<NodeConfig> voters = config.getVoters(site);
+        for (NodeConfig voter : voters) {
+            Path markerFile = getMarkerFile(directory, voter);
+            if (Files.exists(markerFile)
+                    && voters.stream().map(NodeConfig::id).toList().contains(Files.readString(markerFile))) {
+                return Optional.of(voter);
+            }
+        }
+        return Optional.empty();
     }
 
     public static void deleteMark(ClusterDirectory directory, NodeConfig node) throws IOException {
