@@ -330,7 +330,7 @@ class Connection:
 
 
 class NodeSelector:
-    """Tries each learned node twice, then those in turn with the former region's and the bootstrap nodes."""
+    """Tries each learned node twice, then also former and bootstrap nodes in turn."""
 
     def __init__(self, bootstrap_nodes: list[str]) -> None:
         self.bootstrap_nodes = random.sample(bootstrap_nodes, len(bootstrap_nodes))
@@ -340,7 +340,9 @@ class NodeSelector:
 
     def learn_nodes(self, nodes: list[str]) -> None:
         if set(nodes).isdisjoint(self.nodes):
-            self.former_nodes = [node for node in self.nodes if node not in self.bootstrap_nodes]
+            self.former_nodes = [
+                node for node in self.nodes if node not in self.bootstrap_nodes
+            ]
         self.nodes = random.sample(nodes, len(nodes))
         self.attempt_count = 0
 

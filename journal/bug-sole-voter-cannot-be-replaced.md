@@ -30,3 +30,5 @@ Bundles have to be made a second time, after `set-members`.
 
 An independent test of this fix gave up a replacement, and later enlarged the site. The mark was still there, so `set-members` removed the running voter, and a cancel stayed pending.
 The mark now names the successor, and counts only while that is a voter in `cluster.yaml` (`PendingReplacementTest`).
+
+The first test intercepted only the control log's fatal error, so the removed node's readings log ended the test's process 10 s later. Both logs now stop a node through its runtime.

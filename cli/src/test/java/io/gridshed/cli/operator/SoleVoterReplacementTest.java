@@ -10,11 +10,7 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.region.RegionNode;
-import io.gridshed.replication.LogOptions;
-import io.gridshed.replication.StateMachine;
-import io.gridshed.replication.raft.RaftLog;
 import io.gridshed.server.log.LogRoutes;
-import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
 import java.io.IOException;
@@ -78,24 +74,10 @@ class SoleVoterReplacementTest {
     /** A removed node would end the process of the test. */
     private static void startNodeThatNeverHalts(Closer closer, NodeContext context) throws IOException {
         closer.register(context::close);
-        NodeRuntime runtime = Reflection.newProxy(NodeRuntime.class, (_, method, arguments) -> {
-            if (!method.getName().equals("startLog")) {
-                return method.invoke(context.runtime(), arguments);
-            }
-            LogOptions options = context.getLogOptions((LogKind) arguments[1]);
-            return RaftLog.startLog(
-                    new LogOptions(
-                            options.groupName(),
-                            options.nodeId(),
-                            options.peers(),
-                            options.bindHost(),
-                            options.directory(),
-                            options.tlsFiles(),
-                            options.tuning(),
-                            options.isKnownNode(),
-                            _ -> {}),
-                    (StateMachine) arguments[2]);
-        });
+        NodeRuntime runtime = Reflection.newProxy(
+                NodeRuntime.class,
+                (_, method, arguments) ->
+                        method.getName().equals("haltNode") ? null : method.invoke(context.runtime(), arguments));
         closer.register(RegionNode.startNode(new NodeContext(
                 context.config(),
                 context.node(),

@@ -49,13 +49,20 @@ class WrongClockEndToEndTest {
                             body -> body.contains("Other sites contradict"));
             assertThat(countExemptions(cluster)).isOne();
 
-            // Without the center, the wrong time ends the exemption.
+            // Without the center, the cell logs the wrong time, but does not let it end the exemption.
             cluster.stopSite("north");
             cluster.stopSite("center");
             cluster.startSite("north", TWO_HOURS_AHEAD);
+            await().atMost(InProcessCluster.TIMEOUT)
+                    .until(() -> cluster.runCli("event cancel-all --site north"), output -> output.exitStatus() == 0);
+            assertThat(countExemptions(cluster)).isOne();
+
+            // A center with the same wrong clock confirms that time, which then ends the exemption.
+            cluster.startSite("center", TWO_HOURS_AHEAD);
             await().atMost(InProcessCluster.TIMEOUT).until(() -> countExemptions(cluster) == 0);
 
             cluster.stopSite("north");
+            cluster.stopSite("center");
             cluster.startSite("north");
             cluster.startSite("center");
             for (String command : List.of(

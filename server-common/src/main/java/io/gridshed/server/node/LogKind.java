@@ -54,11 +54,16 @@ public enum LogKind {
 
     /** Returns the options of the replica on {@code node}. A fatal error of the replica ends the process. */
     public LogOptions getOptions(ClusterConfig config, NodeConfig node, ClusterSecrets secrets, Path nodeDirectory) {
-        return getOptions(config, node, secrets, nodeDirectory, new KnownNodes(config));
+        return getOptions(config, node, secrets, nodeDirectory, new KnownNodes(config), NodeRuntime.SYSTEM);
     }
 
     LogOptions getOptions(
-            ClusterConfig config, NodeConfig node, ClusterSecrets secrets, Path nodeDirectory, KnownNodes knownNodes) {
+            ClusterConfig config,
+            NodeConfig node,
+            ClusterSecrets secrets,
+            Path nodeDirectory,
+            KnownNodes knownNodes,
+            NodeRuntime runtime) {
         return new LogOptions(
                 node.isCenter() ? logName : node.site() + "-" + logName,
                 node.id(),
@@ -71,6 +76,6 @@ public enum LogKind {
                         secrets.getAuthorityCertificateFile()),
                 tuning,
                 knownNodes::containsNode,
-                FatalErrors::haltProcess);
+                runtime::haltNode);
     }
 }

@@ -86,7 +86,7 @@ public record NodeContext(
     }
 
     public LogOptions getLogOptions(LogKind kind) {
-        return kind.getOptions(config, node, secrets, dataDirectory, knownNodes);
+        return kind.getOptions(config, node, secrets, dataDirectory, knownNodes, runtime);
     }
 
     /** Opens a new file in the data directory. It is deleted when it is closed or the process ends. */

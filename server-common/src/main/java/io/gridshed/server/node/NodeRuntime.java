@@ -17,8 +17,8 @@ public interface NodeRuntime extends TaskThreads {
     /** See {@link RaftLog#startLog}. */
     ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
 
-    /** Stops a node whose state is wrong. */
-    void haltNode(RuntimeException cause);
+    /** Stops a node whose state is wrong, or whose log has failed. */
+    void haltNode(Throwable cause);
 
     /** Returns whether tasks that only load and compile classes are useful. */
     boolean shouldWarmUp();

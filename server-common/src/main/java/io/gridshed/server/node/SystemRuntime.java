@@ -38,7 +38,7 @@ final class SystemRuntime implements NodeRuntime {
     }
 
     @Override
-    public void haltNode(RuntimeException cause) {
+    public void haltNode(Throwable cause) {
         FatalErrors.haltProcess(cause);
     }
 

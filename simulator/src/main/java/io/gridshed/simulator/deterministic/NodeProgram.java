@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.http.Problem;
@@ -119,8 +120,9 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     }
 
     @Override
-    public final void haltNode(RuntimeException cause) {
-        throw cause;
+    public final void haltNode(Throwable cause) {
+        Throwables.throwIfUnchecked(cause);
+        throw new IllegalStateException(cause);
     }
 
     @Override
