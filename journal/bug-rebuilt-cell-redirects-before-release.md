@@ -9,7 +9,8 @@ and the device kept the lost cell's command.
 Between the two entries the cell served them with the sequence number of its backup, which is below that of the lost commands.
 
 **Fix.** The center sends the departures first. A restored cell gives up a device when it gets its departure.
+That alone left 1 of 200 seeds failing: the gateway also redirected during the rebuild, as soon as an earlier item had named the destination. It now answers a departed device only after the rebuild.
 
 **Cost.** The rebuild ends one delivery later if devices have left the region. We rejected sending the departures twice, which doubles that traffic.
 
-**Test.** `RebuiltOwnershipTest.hasTheReleaseOfADepartedDeviceBeforeItServes` failed without the fix, with a pending and with a completed move.
+**Test.** `RebuiltOwnershipTest.hasTheReleaseOfADepartedDeviceBeforeItServes` failed without the fix, with a pending and with a completed move. So did `DepartedDeviceTest.redirectsOnlyAfterARebuildHasFinished`.

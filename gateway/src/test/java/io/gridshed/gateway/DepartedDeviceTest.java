@@ -39,6 +39,22 @@ class DepartedDeviceTest {
                 .contains(cell.requests.getLast().node());
     }
 
+    /** Until then, the cell may lack the release of a command from the lost cell. */
+    @Test
+    void redirectsOnlyAfterARebuildHasFinished() {
+        cell.log.startRebuild();
+        cell.log.releaseDevice(0, "south");
+        cell.runFor(60_000);
+        assertThat(cell.requests)
+                .noneMatch(request -> SimulatedCell.OTHER_NODE_LIST.getNodes().contains(request.node()));
+
+        cell.log.finishRebuild();
+        cell.runFor(120_000);
+
+        assertThat(cell.requests)
+                .anyMatch(request -> SimulatedCell.OTHER_NODE_LIST.getNodes().contains(request.node()));
+    }
+
     /** Firmware that gives up its learned list at the first failure after a redirect would never try a second node. */
     @Test
     void variesTheFirstNodeInRedirectsOfADeviceThatHasReturned() {

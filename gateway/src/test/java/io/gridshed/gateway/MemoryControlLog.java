@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
@@ -97,6 +98,10 @@ final class MemoryControlLog {
     void startRebuild() {
         appendChange(change -> change.setSetEpoch(
                 SetEpoch.newBuilder().setCellId("cell").setEpoch(EPOCH + 1).setIsRebuild(true)));
+    }
+
+    void finishRebuild() {
+        appendChange(change -> change.setFinishRebuild(FinishRebuild.getDefaultInstance()));
     }
 
     void raiseEpoch(long epoch) {

@@ -140,7 +140,15 @@ public final class GatewayCore {
         var handlers = new GatewayShard.Handlers(
                 pushes,
                 new SyncResponder(
-                        clock, barriers, counters, registry, shadows, nodeLists, grants, slots, sessions, pushes),
+                        clock,
+                        barriers,
+                        counters,
+                        dependencies.control().getState(),
+                        nodeLists,
+                        grants,
+                        slots,
+                        sessions,
+                        pushes),
                 new ObservationRecorder(clock, counters, shadows, digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, ReadingSink.Priority.CURRENT));

@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowCursor;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
@@ -49,6 +50,7 @@ final class SyncResponder {
     private final NodeLists nodeLists;
     private final Grants grants;
     private final DeviceSlots slots;
+    private final RegionState regionState;
     private final DeviceRegistry registry;
     private final ShadowTable shadows;
     private final SessionStates sessions;
@@ -72,8 +74,7 @@ final class SyncResponder {
             GatewayClock clock,
             BarrierScheduler barriers,
             GatewayCounters counters,
-            DeviceRegistry registry,
-            ShadowTable shadows,
+            RegionState regionState,
             NodeLists nodeLists,
             Grants grants,
             DeviceSlots slots,
@@ -82,8 +83,9 @@ final class SyncResponder {
         this.clock = clock;
         this.barriers = barriers;
         this.counters = counters;
-        this.registry = registry;
-        this.shadows = shadows;
+        this.regionState = regionState;
+        registry = regionState.getRegistry();
+        shadows = regionState.getShadows();
         this.nodeLists = nodeLists;
         this.grants = grants;
         this.slots = slots;
@@ -170,12 +172,18 @@ final class SyncResponder {
                 && registry.isOwned(deviceIndex);
     }
 
-    /** Returns false for a curtailment outside the send window, or one that an uncommitted opt-out will release. */
+    /**
+     * Returns false for a curtailment outside the send window, for one that an uncommitted opt-out will release, and for a
+     * departed device during a rebuild, which has yet to bring its release from the lost cell's commands.
+     */
     private boolean trySendReply(
             PendingSync sync, Barrier barrier, boolean isSendWindowOpen, long regionTimeMillis, long nowMillis) {
         int deviceIndex = sync.deviceIndex;
         SyncRequestView request = sync.request;
         boolean isOwned = registry.isOwned(deviceIndex);
+        if (!isOwned && !regionState.isDispatchEnabled()) {
+            return false;
+        }
         state.readState(deviceIndex);
         if (!isOwned && !needsRelease(request.status(), state) && trySendRedirect(sync)) {
             return true;
