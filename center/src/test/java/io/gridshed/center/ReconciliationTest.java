@@ -70,12 +70,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -136,6 +138,24 @@ class ReconciliationTest {
         OperationResponse replay = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
         assertThat(replay.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(south.events.get("E1").getIsCancelled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Each delivery has the same timeout, so a region that is always slower confirms none",
+            withExceptions = ConditionTimeoutException.class)
+    void acknowledgesACancelThatARegionCommitsMoreSlowlyThanTheCallTimeout() {
+        createEvent();
+        reconciler.close();
+        south.deliveryDuration = SHORT_TIMEOUT.multipliedBy(3);
+        startReconciler(new RegionLinks(context, SHORT_TIMEOUT));
+
+        await().atMost(Duration.ofSeconds(5))
+                .until(() -> shortTimeoutServices
+                        .events()
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE)
+                        .effectiveRegions()
+                        .contains("south"));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.gridshed.center;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.RegionStateMachine;
@@ -18,6 +19,7 @@ import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.region.proto.RoundStatus;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +43,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final AtomicLong appliedIndex = new AtomicLong();
     volatile boolean isEventStatusFailing;
     public volatile boolean isSheddingQuotes;
+    volatile Duration deliveryDuration = Duration.ZERO;
     volatile CompletableFuture<Void> quotesReady = CompletableFuture.completedFuture(null);
     volatile Runnable beforeEventStatus = () -> {};
     volatile Runnable beforeChange = () -> {};
@@ -122,6 +125,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
 
     @Override
     public void deliverEvent(EventSpec spec, StreamObserver<DeliverEventResponse> observer) {
+        Uninterruptibles.sleepUninterruptibly(deliveryDuration);
         sendResponse(observer, () -> {
             if (eventCell != null) {
                 DeliverEventResponse.Builder response = eventCell.deliverEvent(spec);

@@ -10,6 +10,8 @@ import io.gridshed.protocol.session.FromNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The read barrier, the send window and opt-outs. All durations are simulated time. */
 class FreshnessTest {
@@ -18,8 +20,13 @@ class FreshnessTest {
 
     private final SimulatedCell cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
 
-    @Test
-    void cutOffNodeStopsSendingCurtailmentsWithinSendWindow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutOffNodeStopsSendingCurtailmentsWithinSendWindow(boolean isWindowLong) {
+        if (isWindowLong) {
+            cell.log.appendEntry(entry -> entry.setIsSendWindowLong(true));
+        }
+        long windowMillis = isWindowLong ? ControlTiming.LONG_SEND_WINDOW.toMillis() : SEND_WINDOW_MILLIS;
         // Total loss keeps the retransmissions going.
         cell.lossProbability = 1;
         cell.log.curtailAllDevices("E1");
@@ -34,7 +41,7 @@ class FreshnessTest {
 
         assertThat(cell.transmissions.stream().filter(Transmission::isCurtailment))
                 .isNotEmpty()
-                .allMatch(transmission -> transmission.timeMillis() < cancelMillis + SEND_WINDOW_MILLIS);
+                .allMatch(transmission -> transmission.timeMillis() < cancelMillis + windowMillis);
         assertThat(cell.countCurtailingDevices()).isZero();
         assertThat(cell.sumCounter(GatewayCounter.SYNCS_UNAVAILABLE)).isPositive();
     }
