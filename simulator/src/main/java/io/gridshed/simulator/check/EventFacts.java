@@ -124,6 +124,15 @@ final class EventFacts {
                         .orElseThrow();
     }
 
+    /** Returns whether a period lies between the request that postponed the event and the new start. */
+    boolean mayBePaused(long fromMicros, long toMicros) {
+        return committedAttempts.stream()
+                .anyMatch(attempt -> attempt.startMicros() != null
+                        && resolveTime(attempt.startMicros()) > startMicros
+                        && resolveTime(attempt.startMicros()) >= toMicros
+                        && attempt.sentMicros() - RunFacts.SERVER_SKEW_MICROS <= fromMicros);
+    }
+
     /** Returns until when the event is certain to be running. */
     long getRunningUntilMicros() {
         return Math.min(earliestEndMicros, cancelSentMicros);

@@ -8,6 +8,7 @@ import io.gridshed.simulator.history.RoundRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Which intervals of a device another event or region may own, from the rounds, the moves and what the device obeyed.
@@ -18,7 +19,7 @@ final class IntervalClaims {
     private static final long STALE_COMMAND_MICROS =
             Command.DELIVERY_WINDOW_MILLIS * 1000 + RunFacts.TRANSIT_MICROS + RunFacts.SERVER_SKEW_MICROS;
 
-    private record Selection(String eventId, long committedMicros) {}
+    private record Selection(String eventId, String region, long committedMicros) {}
 
     /** @param appliedMicros when the device applied the command under which the curtailment started */
     private record Curtailment(String eventId, long appliedMicros, long startMicros, long endMicros) {}
@@ -42,7 +43,7 @@ final class IntervalClaims {
     }
 
     void addRound(RoundRecord round) {
-        var selection = new Selection(round.eventId(), round.committedMicros());
+        var selection = new Selection(round.eventId(), round.region(), round.committedMicros());
         for (String deviceId : round.addedDeviceIds()) {
             int device = facts.devices.getIndex(deviceId);
             List<Selection> list = selections.computeIfAbsent(device, _ -> new ArrayList<>(1));
@@ -77,19 +78,26 @@ final class IntervalClaims {
         long startMicros = startSeconds * RunFacts.MICROS_PER_SECOND;
         long endMicros = startMicros + intervalMicros;
         List<Selection> all = selections.getOrDefault(device, List.of());
-        long selectedMicros = all.stream()
-                .filter(selection -> selection.eventId().equals(row.eventId()))
-                .mapToLong(Selection::committedMicros)
-                .min()
-                .orElse(RunFacts.NEVER);
+        long selectedMicros =
+                findFirstMicros(all, selection -> selection.eventId().equals(row.eventId()));
+        EventFacts event = facts.findEvent(row.eventId());
+        if (event != null && event.mayBePaused(startMicros, endMicros)) {
+            return true;
+        }
         // A device that joined late is measured from its stratum's start, which cannot follow its first command.
         if (offset < row.firstInterval() && endMicros <= selectedMicros) {
             return true;
         }
+        // Until its new region selects a moved device, a reading may belong to the former one, whose selection does not
+        // count here.
+        long localSelectionMicros = findFirstMicros(
+                all,
+                selection -> selection.eventId().equals(row.eventId())
+                        && selection.region().equals(row.region()));
         DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
         boolean mayBeElsewhere = row.region().equals(attributes.regions().getFirst())
                 ? endMicros > attributes.getFirstMoveMicros() - RunFacts.SERVER_SKEW_MICROS
-                : attributes.regions().size() > 2 || startMicros < selectedMicros;
+                : attributes.regions().size() > 2 || startMicros < localSelectionMicros;
         if (mayBeElsewhere) {
             return true;
         }
@@ -103,6 +111,14 @@ final class IntervalClaims {
                                         : other.committedMicros())
                                 <= endMicros + RunFacts.SERVER_SKEW_MICROS)
                 && !isObeyedAlone(row.eventId(), device, others, startMicros, endMicros);
+    }
+
+    private static long findFirstMicros(List<Selection> selections, Predicate<Selection> filter) {
+        return selections.stream()
+                .filter(filter)
+                .mapToLong(Selection::committedMicros)
+                .min()
+                .orElse(RunFacts.NEVER);
     }
 
     private long findSubmitMicros(Selection selection) {

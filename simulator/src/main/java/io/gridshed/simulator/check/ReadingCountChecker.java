@@ -25,7 +25,7 @@ import java.util.Objects;
 /**
  * P7: a result row counts every reading of its window that was acknowledged before the version was requested, counts
  * the energy that the device sent, and shares no interval with another row. It may exclude an interval only if {@link
- * IntervalClaims} finds that another event or region may own it.
+ * IntervalClaims} finds that another event or region may own it, or that the event may have been paused.
  */
 final class ReadingCountChecker extends PromiseChecker {
     /** One device's row in one version, and what its acknowledgements say that the row should hold. */

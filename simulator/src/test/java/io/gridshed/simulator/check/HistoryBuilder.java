@@ -38,6 +38,7 @@ final class HistoryBuilder {
     private static final long START_SECONDS = 1_800_000_000;
 
     private final MemoryHistory history;
+    private int responseStartSeconds = 10;
     private int requestedEndSeconds = EVENT_END_SECONDS;
     private int responseHardEndSeconds = HARD_END_SECONDS;
 
@@ -130,6 +131,11 @@ final class HistoryBuilder {
                 .addRow(seconds, deviceId, DeviceLogKind.APPLIED, command);
     }
 
+    HistoryBuilder setResponseStart(int seconds) {
+        responseStartSeconds = seconds;
+        return this;
+    }
+
     HistoryBuilder setRequestedEnd(int seconds) {
         requestedEndSeconds = seconds;
         return this;
@@ -192,7 +198,7 @@ final class HistoryBuilder {
                         hasEvent ? toMicros(responseHardEndSeconds) : null,
                         hasEvent ? revision : null,
                         null,
-                        hasEvent ? toMicros(10) : null,
+                        hasEvent ? toMicros(responseStartSeconds) : null,
                         hasEvent ? toMicros(EVENT_END_SECONDS) : null,
                         hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
                         toMicros(requestedEndSeconds),

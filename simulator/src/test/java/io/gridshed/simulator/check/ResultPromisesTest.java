@@ -4,6 +4,7 @@ import static io.gridshed.simulator.check.HistoryBuilder.createCurtailment;
 
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.List;
 import org.junit.jupiter.api.Nested;
@@ -116,6 +117,40 @@ class ResultPromisesTest {
                     .readManifest(300, true, "E1", "south", 1, "b", null, 0.01)
                     .addPartialResultRow("south", /* isControl= */ false, 2, 3, 0, 0)
                     .assertViolates("reading_count=0, but 1", Promise.P7);
+        }
+
+        @Test
+        void acceptsExclusionInTheNewRegionOnlyUntilItSelectsTheDevice() {
+            createMovedHistory(185).assertKeeps(Promise.P7);
+            createMovedHistory(110).assertViolates("excludes the interval", Promise.P7);
+        }
+
+        /** North selects n1 at 2 s. After the move, south selects it at {@code selectionSeconds}, and excludes all intervals. */
+        private static HistoryBuilder createMovedHistory(int selectionSeconds) {
+            return createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(2, "north", 1, "n1")
+                    .moveDevice(50, "n1", "south")
+                    .addRound(selectionSeconds, "south", 1, "n1")
+                    .readManifest(300, true, "E1", "south", 1, "b", null, 0.01)
+                    .addPartialResultRow("south", /* isControl= */ false, 3, 3, 0, 0);
+        }
+
+        @Test
+        void acceptsExclusionOnlyOfWholeIntervalsInThePauseOfAPostponement() {
+            createPostponedHistory(110, 180).assertKeeps(Promise.P7);
+            createPostponedHistory(130, 180).assertViolates("excludes the interval", Promise.P7);
+            createPostponedHistory(110, 170).assertViolates("excludes the interval", Promise.P7);
+        }
+
+        /** The row excludes the interval from 120 s to 180 s. */
+        private static HistoryBuilder createPostponedHistory(int amendSeconds, int startSeconds) {
+            return createMeteredHistory(200)
+                    .submitEvent(1)
+                    .addRound(2, "north", 1, "n1")
+                    .setResponseStart(startSeconds)
+                    .amendEvent(amendSeconds, "postpone", Outcome.ACKNOWLEDGED, 2)
+                    .addPartialResultRow("north", /* isControl= */ false, 0, 2, 30, 2);
         }
 
         @Test
