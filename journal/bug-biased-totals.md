@@ -22,6 +22,9 @@ The 91% of `after_rest` did not recur on these seeds, with a smaller fleet.
 The narrow event changes the share of its homes in one arm. `ScopeStrata` divides each stratum at the scope, so each part meets its own controls. It divides by scope and not by the narrow event's
 candidates, which can depend on the wide event's arms. All narrow scopes form one part, because 500 feeder events would leave most parts without controls. A part that would lack two controls is not divided, and keeps its bias.
 
+The first version read the present feeders. An independent test renamed a feeder after both events, and all 32 payments changed, from 1,048 to 966 Wh. The first import that changes a label now saves the devices of each
+begun narrow event's scope (`ScopeRecords`). The records of curtailed devices would not do: they omit controls, and expire. `ResultParticipantsTest.keepsTheDividedStrataThroughALaterChangeOfLabels` shows it.
+
 ## Readings that are not missing at random: covered
 
 No estimator knows what a missing reading was. The rows were already flagged. Each arm's missing intervals now add a common error of the root mean square shed of a measured interval. Our first version

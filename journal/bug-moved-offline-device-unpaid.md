@@ -24,3 +24,16 @@ The opposite marker, which keeps such a reading in the new region unless the for
 
 **Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../docs/development.md#random-payments).
 The simulation's check that the owner has each reading now takes the owner at the marked time.
+
+## The fix paid an interval twice, and let a correction miss its reading
+
+**Found by** an independent test of this fix. After an import of a forwarded reading, both regions credited the interval, for 5 of 5 devices. A correction without `--owner-region` was acknowledged, and changed no payment.
+
+**Cause.** Files bypass the routing of uploads, and the new region keeps no record of what it has forwarded.
+
+**Fix.** `MovedReadings` tells from the control log which intervals may have been forwarded. The new region credits none of them, whichever path stored a value there. It had not selected the device, so no commanded shed is lost.
+It refuses a correction of such an interval, naming the former region, unless the upload stayed or the request names the region. Forwarding corrections would need their request identifiers in the outbox and at each hop, and was not built.
+
+**What remains.** If such a device never uploads, an import of its readings stays in the new region, and that shed is unpaid, as in 0.2.0.
+
+**Tests.** `ResultParticipantsTest.creditsNoIntervalBetweenAnAdoptionAndTheFirstSelection` and `ReadingForwardingTest.refusesACorrectionThatWouldMissAForwardedReading`.

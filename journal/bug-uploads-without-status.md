@@ -14,3 +14,9 @@ Calling every upload of more than two readings a backlog would miss an outage of
 A periodic uploader that has just booted has no earlier upload, and is taken for offline.
 
 **Tests.** `ResultParticipantsTest.followsTheCommandsOfADeviceWithoutStatusThatUploadsSeveralIntervalsAtOnce` and `creditsABacklogWithoutStatusThatArrivesInSeveralUploads`.
+
+## The fix took an earlier backlog for the device's period
+
+An independent test let devices return from an outage just before an event. Their next outage then did not show, and they were paid 36 Wh for 80. The usual length is now the second shortest upload
+before the release, if that is less. The shortest would take a periodic uploader for offline after one partial upload. Results read one more hour of shared devices' readings.
+`ResultParticipantsTest.creditsABacklogWithoutStatusThatFollowsAnEarlierBacklog` shows it. Two backlogs with fewer than two ordinary uploads around them still look like periodic uploads.

@@ -6,6 +6,9 @@ Suspicions of independent tests and of earlier fixes, and what became of each.
 |---|---|
 | A second event on one day takes its adjustment from the first one's curtailment | [Fixed](bug-adjustment-from-curtailed-intervals.md) |
 | Or from its rebound | Reproduced and fixed: the rebound period is excluded too. `ResultMethodTest.takesNoAdjustmentFromTheReboundOfAnEarlierEvent` |
+| That fix also excluded the rebound of an event that never began | Reproduced by an independent test (47 Wh paid for 57) and fixed: only devices that had begun count. `ResultParticipantsTest.leavesTheAdjustmentToADeviceOfAnEventThatWasCancelledBeforeItsStart` |
+| The check of P7 rejects a moved device's forwarded reading, or a postponement's pause | Reproduced in built histories and fixed. A control's row now excludes an interval that its former region may hold. The check goes by the selection in the row's own region, and knows pauses. Two tests of `ResultPromisesTest` |
+| `reduced_holdout` counts a divided stratum's used holdout in its outer part only | Open. True by reading. It affects the standard error given for a full holdout, and no payment. |
 | A baseline day needs every reading of the ramp-in, which after a postponement is the whole pause | The manual now says so, and the [pause is left out](bug-long-event-result-exhausts-heap.md) |
 | The audit allocates whole pages for sparse rows, and failed once with a heap of 512 MB | Open. Pages are now read in slices of 16M readings, and the random payments audit with the default heap, but we did not repeat that export. |
 | An event that is longer than `retention_days` gets no result | Reproduced and fixed: deletion waits at its start. `ReadingsLogTest.keepsTheReadingsOfAnEventThatOutlastsTheRetentionPeriod` |

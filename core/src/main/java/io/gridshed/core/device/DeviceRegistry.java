@@ -1,6 +1,7 @@
 package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
@@ -95,4 +96,7 @@ public interface DeviceRegistry {
 
     /** Returns the home, feeder and metering with which the event curtailed the device, or else its present ones. */
     DeviceRecord getCurtailedRecord(String eventId, int deviceIndex);
+
+    /** Returns the devices, owned or not, that had the event's feeders, or else its substations, when it began. */
+    RoaringBitmap findLabelledDevices(EventSpec spec);
 }

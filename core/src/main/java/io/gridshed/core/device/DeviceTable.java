@@ -52,7 +52,12 @@ public final class DeviceTable {
     private final HomeIndex homeIndex = new HomeIndex();
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final CurtailedRecords curtailedRecords = new CurtailedRecords();
+    private final ScopeRecords scopeRecords = new ScopeRecords();
     private volatile int publishedCount;
+
+    public ScopeRecords getScopeRecords() {
+        return scopeRecords;
+    }
 
     public CurtailedRecords getCurtailedRecords() {
         return curtailedRecords;
@@ -225,6 +230,7 @@ public final class DeviceTable {
                         .setColumnPage(ColumnPage.newBuilder().setEndsImages(true))
                         .build()),
                 curtailedRecords.captureParts(),
+                scopeRecords.captureParts(),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()
                                 .setOwnership(ownership)

@@ -1,6 +1,7 @@
 package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
@@ -226,6 +227,12 @@ public final class DeviceTableView implements DeviceRegistry {
                 .getCurtailedRecords()
                 .findRecord(eventId, deviceIndex)
                 .orElse(present);
+    }
+
+    @Override
+    public RoaringBitmap findLabelledDevices(EventSpec spec) {
+        DeviceTable devices = table.get();
+        return devices.getScopeRecords().findDevices(spec, devices);
     }
 
     private int getValue(DeviceField field, int deviceIndex) {

@@ -15,6 +15,7 @@ final class RecordWriter {
     private final RegionData data;
     private final EntryContext context;
     private @Nullable List<RegionEvent> recentEvents;
+    private boolean hasSavedScopes;
 
     RecordWriter(RegionData data, EntryContext context) {
         this.data = data;
@@ -23,12 +24,26 @@ final class RecordWriter {
 
     void setRecord(int deviceIndex, DeviceRecord record) {
         if (context.formatVersion() >= 4 && deviceIndex < data.registry.getDeviceCount()) {
-            DeviceRecord earlier = CurtailedRecords.selectResultFields(data.registry.getDeviceRecord(deviceIndex));
+            DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
+            if (!stored.getFeeder().equals(record.getFeeder())
+                    || !stored.getSubstation().equals(record.getSubstation())) {
+                saveScopes();
+            }
+            DeviceRecord earlier = CurtailedRecords.selectResultFields(stored);
             if (!earlier.equals(CurtailedRecords.selectResultFields(record))) {
                 saveRecord(deviceIndex, earlier);
             }
         }
         data.devices.setRecord(deviceIndex, record);
+    }
+
+    private void saveScopes() {
+        if (!hasSavedScopes) {
+            hasSavedScopes = true;
+            data.events.getEvents().stream()
+                    .filter(this::hasBegun)
+                    .forEach(event -> data.devices.getScopeRecords().saveScope(event.getSpec(), data.devices));
+        }
     }
 
     private void saveRecord(int deviceIndex, DeviceRecord earlier) {
@@ -53,7 +68,11 @@ final class RecordWriter {
     }
 
     private boolean isRecent(RegionEvent event) {
-        return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis() && !isExpired(event);
+        return hasBegun(event) && !isExpired(event);
+    }
+
+    private boolean hasBegun(RegionEvent event) {
+        return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis();
     }
 
     private boolean isExpired(RegionEvent event) {

@@ -110,6 +110,7 @@ final class RegionData {
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case ADOPTED_CHARGES -> adoptedCharges.restoreCharges(part.getAdoptedCharges());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
+            case SCOPE_RECORD -> devices.getScopeRecords().putRecord(part.getScopeRecord());
             case RECOVERY_RECORD -> recoveryRecords.putRecord(part.getRecoveryRecord());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());

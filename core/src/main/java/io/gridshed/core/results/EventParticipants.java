@@ -11,6 +11,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.Strata;
+import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -50,6 +52,7 @@ public final class EventParticipants {
     private record Command(RoaringBitmap devices, IntFunction<String> describeForDevice) {}
 
     private final RegionEvent event;
+    private final List<RegionEvent> allEvents;
     private final VerificationParameters parameters;
     private final ReadingLoader appliedIndexLoader;
     private final EventFacts facts;
@@ -85,6 +88,7 @@ public final class EventParticipants {
             List<IntervalRange> creditedIntervals,
             ReadingLoader appliedIndexLoader) {
         this.event = event;
+        allEvents = Stream.concat(Stream.of(event), otherEvents.stream()).toList();
         this.parameters = parameters;
         this.appliedIndexLoader = appliedIndexLoader;
         this.creditedIntervals = creditedIntervals;
@@ -227,7 +231,10 @@ public final class EventParticipants {
                 shares.handoverSeconds());
     }
 
-    /** Returns the intervals that another region may credit, by their start or by the marker of their reading. */
+    /**
+     * Returns the intervals that another region may credit. This region keeps no record of the readings that it has forwarded, so a treated
+     * device owns none that may have been, whatever is stored here. A control, which is not paid, keeps those with a reading.
+     */
     private List<IntervalRange> listUnownedIntervals(IntervalOwnership.Member member, ReadingStatuses statuses) {
         int deviceIndex = member.deviceIndex();
         if (registry.isOwned(deviceIndex) && registry.getLastAdoptionMillis(deviceIndex) == 0) {
@@ -238,8 +245,12 @@ public final class EventParticipants {
                 .filter(offset -> {
                     long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
                     long storedIndex = member.isTreated() ? statuses.getStoredIndex(deviceIndex, offset) : 0;
-                    return !registry.isOwnedAt(
-                            deviceIndex, ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
+                    long ownershipMillis = ReadingMarkers.getOwnershipMillis(startMillis, storedIndex);
+                    long endMillis = parameters.computeIntervalStart(offset + 1).toEpochMilli();
+                    return !registry.isOwnedAt(deviceIndex, ownershipMillis)
+                            || (MovedReadings.mayBeForwarded(
+                                            registry, allEvents, deviceIndex, ownershipMillis, startMillis, endMillis)
+                                    && (member.isTreated() || statuses.getReadingsIndex(deviceIndex, offset) == 0));
                 })
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();

@@ -8,6 +8,8 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
@@ -121,6 +123,9 @@ final class IntervalOwnership {
     }
 
     private void addAdjustmentOverlaps(RegionEvent other, EventWindow window) {
+        if (window.rampInStartMillis() == window.rampOutEndMillis()) {
+            return;
+        }
         int otherStart = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampInStartMillis()));
         int otherEnd = parameters.computeIntervalOffset(Instant.ofEpochMilli(window.rampOutEndMillis()))
                 + parameters.countReboundIntervals();
@@ -130,9 +135,28 @@ final class IntervalOwnership {
                     Math.max(otherStart, isBeforeWindow ? period.start() : Math.max(period.start(), measured.end()));
             int end = Math.min(otherEnd, isBeforeWindow ? Math.min(period.end(), measured.start()) : period.end());
             if (start < end) {
-                adjustmentOverlaps.add(new AdjustmentOverlap(other.selectedDevices(), new IntervalRange(start, end)));
+                adjustmentOverlaps.add(
+                        new AdjustmentOverlap(findCurtailedDevices(other), new IntervalRange(start, end)));
             }
         }
+    }
+
+    /** Returns the selected devices, without those that were released before each begin. */
+    private static RoaringBitmap findCurtailedDevices(RegionEvent event) {
+        var times = new CommandTimes(event);
+        var curtailed = new RoaringBitmap();
+        List<AssignmentChange> changes = event.changes();
+        for (int index = 0; index < changes.size(); index++) {
+            RoaringBitmap added = changes.get(index).addedDevices().clone();
+            long beginMillis = times.getBeginMillis(changes.get(index));
+            if (!added.isEmpty() && beginMillis < times.getHardEndMillis()) {
+                changes.subList(index + 1, changes.size()).stream()
+                        .takeWhile(later -> later.timeMillis() <= beginMillis)
+                        .forEach(later -> added.andNot(later.releasedDevices()));
+                curtailed.or(added);
+            }
+        }
+        return curtailed;
     }
 
     /** Returns the unmeasured intervals of the adjustment periods that belong to other events. They may overlap. */
@@ -168,7 +192,7 @@ final class IntervalOwnership {
         return new IntervalRange(
                 computeOffset(computeStartMillis(measured.start()) - ReadingMarkers.MAX_LEASE_MILLIS)
                         - UPLOAD_LAG_INTERVAL_COUNT
-                        - countMaxUploadIntervals(),
+                        - 2 * countMaxUploadIntervals(),
                 measured.end() + countMaxUploadIntervals());
     }
 
@@ -322,7 +346,7 @@ final class IntervalOwnership {
 
     /**
      * Returns whether all stored readings from the release to {@code offset} arrived as a backlog: in uploads at least twice as long as
-     * the one before the contact that gave the device its lease. An import or a periodic upload is thus no evidence of an outage.
+     * the device's usual ones. An import or a periodic upload is thus no evidence of an outage.
      */
     private boolean wasOfflineSinceRelease(Member member, Assignment assignment, ReadingStatuses statuses, int offset) {
         long contactMillis = Math.max(
@@ -330,13 +354,31 @@ final class IntervalOwnership {
                 computeStartMillis(offset) - ReadingMarkers.MAX_LEASE_MILLIS);
         int uploadedOffset = computeOffset(contactMillis) - UPLOAD_LAG_INTERVAL_COUNT;
         int deviceIndex = member.deviceIndex;
-        int backlogCount = 2 * statuses.countUploadedReadings(deviceIndex, uploadedOffset, countMaxUploadIntervals());
+        int releaseOffset = Math.min(offset, computeOffset(assignment.endMillis()));
+        int backlogCount = 2 * countUsualUploadReadings(deviceIndex, statuses, uploadedOffset, releaseOffset);
         return statuses.getReadingsIndex(deviceIndex, offset) != 0
-                && IntStream.rangeClosed(Math.min(offset, computeOffset(assignment.endMillis())), offset)
+                && IntStream.rangeClosed(releaseOffset, offset)
                         .filter(uploaded -> statuses.getReadingsIndex(deviceIndex, uploaded) != 0)
                         .allMatch(uploaded ->
                                 statuses.countUploadedReadings(deviceIndex, uploaded, countMaxUploadIntervals())
                                         >= backlogCount);
+    }
+
+    /**
+     * Returns the length of the upload at {@code uploadedOffset}, before the contact that gave the device its lease. That may itself be a
+     * backlog, so two shorter uploads between the hour before it and {@code releaseOffset} take precedence. One alone can be a remainder.
+     */
+    private int countUsualUploadReadings(
+            int deviceIndex, ReadingStatuses statuses, int uploadedOffset, int releaseOffset) {
+        int maxCount = countMaxUploadIntervals();
+        int secondShortestCount = IntStream.range(uploadedOffset - maxCount, releaseOffset)
+                .filter(offset -> statuses.isLastOfUpload(deviceIndex, offset))
+                .map(offset -> statuses.countUploadedReadings(deviceIndex, offset, maxCount))
+                .sorted()
+                .skip(1)
+                .findFirst()
+                .orElse(maxCount);
+        return Math.min(secondShortestCount, statuses.countUploadedReadings(deviceIndex, uploadedOffset, maxCount));
     }
 
     private boolean isMeasured(Assignment assignment, int offset) {

@@ -53,6 +53,11 @@ final class ReadingStatuses {
                 : slice.getReadingsIndex(deviceIndex, intervalOffset - intervals.start());
     }
 
+    boolean isLastOfUpload(int deviceIndex, int intervalOffset) {
+        long readingsIndex = getReadingsIndex(deviceIndex, intervalOffset);
+        return readingsIndex != 0 && readingsIndex != getReadingsIndex(deviceIndex, intervalOffset + 1);
+    }
+
     /** Returns how many consecutive readings, at most {@code maxCount}, one log entry stored with this one. 1 if it is missing. */
     int countUploadedReadings(int deviceIndex, int intervalOffset, int maxCount) {
         long readingsIndex = getReadingsIndex(deviceIndex, intervalOffset);

@@ -1,13 +1,11 @@
 package io.gridshed.core.results;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ScopeRecords;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.verification.VerificationParameters;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,17 +25,14 @@ final class ScopeStrata {
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
-        Set<String> feeders = new HashSet<>();
-        Set<String> substations = new HashSet<>();
+        var labelled = new RoaringBitmap();
         var unavailable = new RoaringBitmap();
         for (RegionEvent other : otherEvents) {
-            EventScope scope = other.getSpec().getScope();
-            if (scope.getFeedersCount() + scope.getSubstationsCount() > 0
+            if (ScopeRecords.hasLabels(other.getSpec().getScope())
                     && RoaringBitmap.intersects(other.selectedDevices(), strata.getCandidates())
                     && EventWindow.computeWindow(other, parameters.intervalSeconds())
                             .overlapsWindow(parameters)) {
-                feeders.addAll(scope.getFeedersList());
-                substations.addAll(scope.getFeedersCount() == 0 ? scope.getSubstationsList() : List.of());
+                labelled.or(registry.findLabelledDevices(other.getSpec()));
                 unavailable.or(other.selectedDevices());
             }
         }
@@ -47,13 +42,7 @@ final class ScopeStrata {
         }
         unavailable.or(treated);
         for (int stratum = 0; stratum < strata.getStratumCount(); stratum++) {
-            var inScope = new RoaringBitmap();
-            strata.getMembers(stratum).forEach((int deviceIndex) -> {
-                if (feeders.contains(registry.getFeeder(deviceIndex))
-                        || substations.contains(registry.getSubstation(deviceIndex))) {
-                    inScope.add(deviceIndex);
-                }
-            });
+            RoaringBitmap inScope = RoaringBitmap.and(strata.getMembers(stratum), labelled);
             RoaringBitmap outOfScope = RoaringBitmap.andNot(strata.getMembers(stratum), inScope);
             if (!outOfScope.isEmpty()
                     && isMeasurable(inScope, treated, unavailable)

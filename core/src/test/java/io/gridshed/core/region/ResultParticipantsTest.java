@@ -4,11 +4,14 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -19,8 +22,10 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -93,16 +98,93 @@ class ResultParticipantsTest {
             value = "The interval of a move belongs to the former region, also if only the new one curtails in it",
             withExceptions = AssertionError.class)
     void creditsTheIntervalOfAMoveInWhichOnlyTheNewRegionCurtails() {
-        TransferRecord record = region.applyChange(change -> change.setReleaseDevices(
-                        ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")))
-                .getTransferRecords(0);
-        region.advanceTo(toMillis(4) + 1);
-        region.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
-                .setEpoch(5)
-                .addRecords(record.toBuilder().setTransferMillis(toMillis(4) + 1))));
+        adoptDeviceAt(toMillis(4) + 1);
         startEvent(createTimedSpec("A", 4, 7));
 
         assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
+    }
+
+    /** The former region may hold these readings too, so an import or a correction here must not be credited. */
+    @Test
+    void creditsNoIntervalBetweenAnAdoptionAndTheFirstSelection() {
+        adoptDeviceAt(toMillis(1));
+        region.deliverEvent(createTimedSpec("A", 1, 6));
+        region.addDevices("A", 1);
+        region.advanceTo(toMillis(3) + 1);
+        region.addDevices("A", 0);
+        reportStatus(1, 6, 0, 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(3, 4, 5);
+    }
+
+    @Test
+    void expectsNoReadingOfAnAdoptedControlThatItsFormerRegionMayHold() {
+        adoptDeviceAt(toMillis(1));
+        region.deliverEvent(createTimedSpec("A", 1, 20));
+        startSurveyedEvent("A", 4, 1);
+        reportStatus(4, 10, region.state.getAppliedIndex(), 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6, 7, 8, 9, 16, 17, 18, 19);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheDividedStrataThroughALaterChangeOfLabels(boolean isFeederScope) {
+        enrollLabelledDevices("inner", "outer");
+        region.deliverEvent(createTimedSpec("WIDE", 0, 10));
+        startSurveyedEvent("WIDE", 10, 0, 1);
+        EventScope.Builder scope = EventScope.newBuilder();
+        region.deliverEvent(createTimedSpec("NARROW", 0, 10)
+                .setScope(isFeederScope ? scope.addFeeders("inner") : scope.addSubstations("inner")));
+        region.addDevices("NARROW", 2);
+        List<Integer> strata = listStrata("WIDE");
+        assertThat(strata).containsExactly(1, 0, 1, 0, 1, 0, 1, 0, 1, 0);
+
+        enrollLabelledDevices("renamed", "outer");
+        assertThat(listStrata("WIDE")).isEqualTo(strata);
+
+        region.advanceBy(Duration.ofDays(60));
+        region.state.restoreSnapshot(region.state.captureSnapshot().iterator());
+        enrollLabelledDevices("outer", "inner");
+        assertThat(listStrata("WIDE")).isEqualTo(strata);
+    }
+
+    @Test
+    void leavesTheAdjustmentToADeviceOfAnEventThatWasCancelledBeforeItsStart() {
+        startEvent(createTimedSpec("A", 5, 60));
+        region.advanceTo(toMillis(2));
+        region.deliverEvent(createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true));
+
+        assertThat(listAdjustmentExclusions()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6})
+    void removesTheAdjustmentOnlyIfTheDeviceHadBegunBeforeItsRelease(int releaseMinute) {
+        startEvent(createTimedSpec("A", 5, 10));
+        region.advanceTo(toMillis(releaseMinute));
+        region.releaseDevices("A", 0);
+
+        assertThat(listAdjustmentExclusions().isEmpty()).isEqualTo(releaseMinute < 5);
+    }
+
+    @Test
+    void creditsABacklogWithoutStatusThatFollowsAnEarlierBacklog() {
+        displaceFromMinute3To5();
+        reportStatus(-70, 0, 0, 0);
+        IntStream.range(0, 2).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
+        reportStatus(2, 8, 0, 0);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
+    }
+
+    @Test
+    void followsTheCommandsOfAPeriodicUploaderWithOneShortUpload() {
+        displaceFromMinute3To5();
+        reportStatus(-10, -9, 0, 0);
+        IntStream.range(-3, 3).forEach(upload -> reportStatus(4 * upload + 3, 4 * upload + 7, 0, 0));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
     }
 
     @Test
@@ -316,6 +398,53 @@ class ResultParticipantsTest {
         assertThat(getParticipant("B").homeId()).isEqualTo("third");
     }
 
+    private void adoptDeviceAt(long timeMillis) {
+        TransferRecord record = region.applyChange(change -> change.setReleaseDevices(
+                        ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")))
+                .getTransferRecords(0);
+        region.advanceTo(timeMillis);
+        region.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
+                .setEpoch(5)
+                .addRecords(record.toBuilder().setTransferMillis(timeMillis))));
+    }
+
+    /** Enrolls or updates ten devices, whose feeder and substation have the same name. */
+    private void enrollLabelledDevices(String evenLabel, String oddLabel) {
+        region.enrollDevices(IntStream.range(0, 10)
+                .mapToObj(number -> {
+                    String label = number % 2 == 0 ? evenLabel : oddLabel;
+                    return RegionFixture.createDevice(number)
+                            .setFeeder(label)
+                            .setSubstation(label)
+                            .build();
+                })
+                .toList());
+    }
+
+    /** Applies a first round whose design has the first {@code candidateCount} devices in one stratum. */
+    private void startSurveyedEvent(String eventId, int candidateCount, int... deviceIndexes) {
+        EventDesign.Builder design = EventDesign.newBuilder()
+                .setOrderKey(1)
+                .setSurveyMillis(region.nowMillis)
+                .addStratumBitPlanes(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(0, candidateCount)));
+        design.addStrataBuilder().setDeviceType(DeviceType.WATER_HEATER.name());
+        region.applyRound(region.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
+                .setDesign(design));
+    }
+
+    private List<Integer> listStrata(String eventId) {
+        return listParticipants(eventId, BaselineMethod.CONTROL_GROUP).stream()
+                .map(Participant::stratum)
+                .toList();
+    }
+
+    /** Runs an event whose adjustment period is from minute -60 to 60. */
+    private List<IntervalRange> listAdjustmentExclusions() {
+        region.advanceTo(toMillis(180));
+        startEvent(createTimedSpec("PEAK", 180, 190));
+        return listParticipants("PEAK", BaselineMethod.NYISO_5_OF_10).getFirst().excludedIntervals();
+    }
+
     private void displaceFromMinute3To5() {
         startEvent(createTimedSpec("A", 0, 10));
         region.advanceTo(toMillis(3));
@@ -342,11 +471,15 @@ class ResultParticipantsTest {
     }
 
     private Participant getParticipant(String eventId) {
-        region.advanceTo(toMillis(100));
+        return listParticipants(eventId, BaselineMethod.CONTROL_GROUP).getFirst();
+    }
+
+    private List<Participant> listParticipants(String eventId, BaselineMethod method) {
+        region.advanceTo(Math.max(region.nowMillis, toMillis(100)));
         RegionEvent event = region.getEvent(eventId);
         EventWindow window = EventWindow.computeWindow(event, 60);
         VerificationParameters parameters = new VerificationParameters(
-                        BaselineMethod.CONTROL_GROUP,
+                        method,
                         Instant.ofEpochMilli(window.startMillis()),
                         Instant.ofEpochMilli(window.endMillis()),
                         60,
@@ -367,8 +500,7 @@ class ResultParticipantsTest {
                         parameters,
                         List.of(),
                         createLoader(startMinute))
-                .listParticipants(0, List.of())
-                .getFirst();
+                .listParticipants(0, List.of());
     }
 
     private List<Integer> listCreditedMinutes(String eventId) {

@@ -148,21 +148,61 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                                             Instant.ofEpochMilli(startMillis)));
                 }
                 checkInterval(run, offset);
+                if (request.hasCorrection() && !request.getIsRegionNamed()) {
+                    checkNotForwarded(request.getRegion(), run, offset);
+                }
             }
             runs.add(run);
         }
         return runs;
     }
 
+    /** Throws if the value that a result credits may be in the device's former region, where this correction would have no effect. */
+    private void checkNotForwarded(String region, FileRun run, int offset) {
+        long startMillis = run.getStartMillis(offset);
+        String formerRegion = new ReadingOwnership(control.getState())
+                .findObeyedRegion(run.deviceIndex(), startMillis, run.getStartMillis(offset + 1));
+        if (formerRegion.isEmpty() || formerRegion.equals(region)) {
+            return;
+        }
+        long storedIndex = readStoredIndex(run, offset);
+        // A reading without a status may be an import of one that was forwarded.
+        boolean isLocalUpload = storedIndex != 0
+                && storedIndex != ReadingMarkers.SPLIT_ROW_INDEX
+                && control.getState()
+                        .getRegistry()
+                        .isOwnedAt(run.deviceIndex(), ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
+        if (!isLocalUpload) {
+            throw run.createError(
+                    offset,
+                    "device_id=%s may still have obeyed region %s at %s, after its move; name %s as the owner region, or %s if %s refuses the row"
+                            .formatted(
+                                    run.rows().getDeviceId(),
+                                    formerRegion,
+                                    Instant.ofEpochMilli(startMillis),
+                                    formerRegion,
+                                    region,
+                                    formerRegion));
+        }
+    }
+
     /** Returns whether this region has stored the reading although the device had left; see {@link ReadingOwnership}. */
     private boolean hasReadingAfterMove(FileRun run, int offset) {
-        int deviceIndex = run.deviceIndex();
-        long startMillis = run.getStartMillis(offset);
-        var query = new ReadingQuery(
-                log.readBarrier().join(), deviceIndex, deviceIndex + 1, startMillis, run.getStartMillis(offset + 1));
         checkInterval(run, offset);
-        long appliedIndex = readings.readBlock(query.withAppliedIndexes()).getAppliedIndex(deviceIndex, 0);
-        return ReadingMarkers.getOwnershipMillis(startMillis, appliedIndex) != startMillis;
+        long startMillis = run.getStartMillis(offset);
+        return ReadingMarkers.getOwnershipMillis(startMillis, readStoredIndex(run, offset)) != startMillis;
+    }
+
+    /** Returns the applied index or the marker of the stored reading, or 0. */
+    private long readStoredIndex(FileRun run, int offset) {
+        int deviceIndex = run.deviceIndex();
+        var query = new ReadingQuery(
+                log.readBarrier().join(),
+                deviceIndex,
+                deviceIndex + 1,
+                run.getStartMillis(offset),
+                run.getStartMillis(offset + 1));
+        return readings.readBlock(query.withAppliedIndexes()).getAppliedIndex(deviceIndex, 0);
     }
 
     /** Readings on which a published result depends outlive the retention period, and can still be corrected. */

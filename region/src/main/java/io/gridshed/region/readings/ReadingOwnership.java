@@ -1,6 +1,7 @@
 package io.gridshed.region.readings;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.protocol.message.Reading;
@@ -21,25 +22,32 @@ record ReadingOwnership(RegionState state) {
     Reading assignReading(int deviceIndex, Reading reading, int intervalSeconds) {
         DeviceRegistry registry = state.getRegistry();
         long startMillis = reading.intervalStartMillis();
-        long adoptionMillis = registry.getAdoptionMillis(deviceIndex, ReadingMarkers.getOwnershipMillis(reading));
-        if (adoptionMillis == 0 || startMillis >= adoptionMillis + ReadingMarkers.MAX_LEASE_MILLIS) {
-            return reading;
-        }
+        long ownershipMillis = ReadingMarkers.getOwnershipMillis(reading);
+        long adoptionMillis = registry.getAdoptionMillis(deviceIndex, ownershipMillis);
         SequenceNumber applied = reading.appliedSequenceNumber();
         // Without a status, it is enough that the move ended a curtailment.
         boolean mayBeCurtailed = reading.curtailedSeconds() > 0
                 || (applied.epoch() == 0 && registry.getLastReleaseMillis(deviceIndex) >= adoptionMillis);
-        return mayBeCurtailed && !wasSelected(deviceIndex, adoptionMillis, startMillis + intervalSeconds * 1000L)
+        return mayBeCurtailed
+                        && MovedReadings.mayBeForwarded(
+                                registry,
+                                state.getEvents(),
+                                deviceIndex,
+                                ownershipMillis,
+                                startMillis,
+                                startMillis + intervalSeconds * 1000L)
                 ? ReadingMarkers.markFormerOwner(reading, adoptionMillis - 1)
                 : reading;
     }
 
-    private boolean wasSelected(int deviceIndex, long fromMillis, long untilMillis) {
-        return state.getEvents().stream()
-                .filter(event -> event.selectedDevices().contains(deviceIndex))
-                .flatMap(event -> event.changes().stream())
-                .anyMatch(change -> change.timeMillis() >= fromMillis
-                        && change.timeMillis() < untilMillis
-                        && change.addedDevices().contains(deviceIndex));
+    /** Returns the former region that the device may have obeyed in an interval of this region, or the empty string. */
+    String findObeyedRegion(int deviceIndex, long startMillis, long endMillis) {
+        DeviceRegistry registry = state.getRegistry();
+        return mayBelongToFormerRegion(deviceIndex, startMillis)
+                        && registry.getLastReleaseMillis(deviceIndex) + ReadingMarkers.MAX_LEASE_MILLIS > startMillis
+                        && MovedReadings.mayBeForwarded(
+                                registry, state.getEvents(), deviceIndex, startMillis, startMillis, endMillis)
+                ? registry.getFormerRegion(deviceIndex, registry.getAdoptionMillis(deviceIndex, startMillis) - 1)
+                : "";
     }
 }

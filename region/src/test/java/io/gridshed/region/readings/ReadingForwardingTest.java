@@ -5,7 +5,9 @@ import static io.gridshed.region.readings.TestBatches.createBatch;
 import static io.gridshed.region.readings.TestBatches.createChunk;
 import static io.gridshed.region.readings.TestBatches.toMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
@@ -13,6 +15,7 @@ import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSink.Priority;
+import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
@@ -30,6 +33,7 @@ import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.readings.proto.ForwardedReadings;
 import io.gridshed.server.readings.proto.ForwardingReply;
+import io.gridshed.server.readings.proto.ReadingFileBatch;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,6 +112,31 @@ class ReadingForwardingTest {
 
         assertThat(north.readValues()).containsExactly(0, 1, 2, 3);
         assertThat(south.readValues()).containsExactly(4, 5, 6, 7);
+    }
+
+    @Test
+    void refusesACorrectionThatWouldMissAForwardedReading() {
+        TransferRecord record = releaseDevice(north, south, toMillis(2));
+        adoptDevice(
+                north,
+                south,
+                record.toBuilder().setLastReleaseMillis(toMillis(2)).build(),
+                toMillis(2));
+        south.uploadChunk(createCurtailedChunk(4));
+        south.deliverTo(north);
+
+        assertThatThrownBy(() -> south.correctReading(3, /* isRegionNamed= */ false))
+                .hasMessageContaining("name north as the owner region");
+        assertThat(north.correctReading(3, /* isRegionNamed= */ true)).isOne();
+        assertThat(south.correctReading(4, /* isRegionNamed= */ false)).isOne();
+        assertThat(south.correctReading(2, /* isRegionNamed= */ true)).isOne();
+    }
+
+    @Test
+    void correctsAMissingReadingOfADeviceThatWasNotCurtailedBeforeItsMove() {
+        moveDevice(north, south, toMillis(2));
+
+        assertThat(south.correctReading(3, /* isRegionNamed= */ false)).isOne();
     }
 
     @Test
@@ -259,15 +288,19 @@ class ReadingForwardingTest {
     }
 
     private TransferRecord moveDevice(Cell source, Cell destination, long timeMillis) {
-        TransferRecord record = source.applyChange(
+        TransferRecord record = releaseDevice(source, destination, timeMillis);
+        adoptDevice(source, destination, record, timeMillis);
+        return record;
+    }
+
+    private static TransferRecord releaseDevice(Cell source, Cell destination, long timeMillis) {
+        return source.applyChange(
                         timeMillis,
                         RegistryChange.newBuilder()
                                 .setReleaseDevices(ReleaseDevices.newBuilder()
                                         .addDeviceIds(DEVICE_ID)
                                         .setDestinationRegion(destination.name)))
                 .getTransferRecords(0);
-        adoptDevice(source, destination, record, timeMillis);
-        return record;
     }
 
     private void adoptDevice(Cell source, Cell destination, TransferRecord record, long timeMillis) {
@@ -287,6 +320,7 @@ class ReadingForwardingTest {
         InMemoryLog log;
         ReadingSink localSink;
         OwnerRoutingSink sink;
+        ReadingFileService files;
 
         Cell(String name) throws IOException {
             this.name = name;
@@ -320,6 +354,18 @@ class ReadingForwardingTest {
         void uploadChunk(ReadingChunk chunk) {
             assertThat(sink.submitBatch(createBatch(getDeviceIndex(), chunk), Priority.BACKLOG))
                     .isCompleted();
+        }
+
+        /** Returns the number of counted rows. */
+        long correctReading(int interval, boolean isRegionNamed) {
+            var request = ReadingFileBatch.newBuilder()
+                    .setRegion(name)
+                    .setIsRegionNamed(isRegionNamed)
+                    .setCorrection(CorrectionRecord.newBuilder().setRequestId("r" + interval));
+            request.addRunsBuilder()
+                    .setDeviceId(DEVICE_ID)
+                    .setChunk(ByteString.copyFrom(createChunk(interval, 77).getEncoded()));
+            return files.storeBatch(request.build()).getCountedCount();
         }
 
         void deliverTo(Cell destination) {
@@ -381,6 +427,7 @@ class ReadingForwardingTest {
                     GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), this::getRegionTimeMillis);
             var logSink = new LogReadingSink(
                     log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+            files = new ReadingFileService(this, validator, logSink, log, readings);
             // No timer runs here, so each batch starts its own commit interval.
             localSink = new ReadingSink() {
                 @Override
