@@ -47,6 +47,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One device moves between three cells. Its reading for interval n is n Wh. */
 class ReadingForwardingTest {
@@ -116,12 +117,7 @@ class ReadingForwardingTest {
 
     @Test
     void refusesACorrectionThatWouldMissAForwardedReading() {
-        TransferRecord record = releaseDevice(north, south, toMillis(2));
-        adoptDevice(
-                north,
-                south,
-                record.toBuilder().setLastReleaseMillis(toMillis(2)).build(),
-                toMillis(2));
+        moveCurtailedDevice(toMillis(2));
         south.uploadChunk(createCurtailedChunk(4));
         south.deliverTo(north);
 
@@ -130,6 +126,16 @@ class ReadingForwardingTest {
         assertThat(north.correctReading(3, /* isRegionNamed= */ true)).isOne();
         assertThat(south.correctReading(4, /* isRegionNamed= */ false)).isOne();
         assertThat(south.correctReading(2, /* isRegionNamed= */ true)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An imported reading stays in the new region", withExceptions = AssertionError.class)
+    void forwardsAnImportedReadingOfADeviceWhoseMoveEndedACurtailment() {
+        moveCurtailedDevice(toMillis(2));
+        south.files.storeBatch(south.createFileBatch(3).build());
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(77);
     }
 
     @Test
@@ -287,6 +293,15 @@ class ReadingForwardingTest {
         return chunk.build();
     }
 
+    private void moveCurtailedDevice(long timeMillis) {
+        TransferRecord record = releaseDevice(north, south, timeMillis);
+        adoptDevice(
+                north,
+                south,
+                record.toBuilder().setLastReleaseMillis(timeMillis).build(),
+                timeMillis);
+    }
+
     private TransferRecord moveDevice(Cell source, Cell destination, long timeMillis) {
         TransferRecord record = releaseDevice(source, destination, timeMillis);
         adoptDevice(source, destination, record, timeMillis);
@@ -358,14 +373,19 @@ class ReadingForwardingTest {
 
         /** Returns the number of counted rows. */
         long correctReading(int interval, boolean isRegionNamed) {
-            var request = ReadingFileBatch.newBuilder()
-                    .setRegion(name)
+            ReadingFileBatch.Builder request = createFileBatch(interval)
                     .setIsRegionNamed(isRegionNamed)
                     .setCorrection(CorrectionRecord.newBuilder().setRequestId("r" + interval));
+            return files.storeBatch(request.build()).getCountedCount();
+        }
+
+        /** Returns a batch with one row of 77 Wh. */
+        ReadingFileBatch.Builder createFileBatch(int interval) {
+            var request = ReadingFileBatch.newBuilder().setRegion(name);
             request.addRunsBuilder()
                     .setDeviceId(DEVICE_ID)
                     .setChunk(ByteString.copyFrom(createChunk(interval, 77).getEncoded()));
-            return files.storeBatch(request.build()).getCountedCount();
+            return request;
         }
 
         void deliverTo(Cell destination) {
