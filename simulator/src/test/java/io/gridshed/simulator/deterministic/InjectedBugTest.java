@@ -29,15 +29,15 @@ class InjectedBugTest {
     /** Returns the seed that last found {@code bug}. An outdated one only lengthens the search; copy the printed one. */
     private static int getFirstSeed(InjectedBug bug) {
         return switch (bug) {
-            case EXPIRY_BY_WALL_CLOCK, RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
-            case NO_DEDUPLICATION_OF_READINGS -> 2;
-            case ROUNDS_IGNORE_EXEMPTIONS, ROUNDS_IGNORE_SCOPE -> 4;
-            case NO_REVISION_CHECK_ON_ROUNDS -> 8;
-            case ACKNOWLEDGEMENT_BEFORE_COMMIT, EVENT_ACCEPTED_WITHOUT_QUOTE -> 10;
-            case ROUNDS_DEPEND_ON_CENTER -> 45;
-            case NO_READ_BARRIER -> 71;
-            case NO_RESTART_RULE -> 138;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 144;
+            case RELEASE_TOKEN_FOR_CURTAILMENT, NO_REVISION_CHECK_ON_ROUNDS -> 1;
+            case EXPIRY_BY_WALL_CLOCK, NO_DEDUPLICATION_OF_READINGS -> 2;
+            case ROUNDS_IGNORE_EXEMPTIONS -> 3;
+            case ROUNDS_IGNORE_SCOPE -> 4;
+            case NO_READ_BARRIER, EVENT_ACCEPTED_WITHOUT_QUOTE -> 8;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 10;
+            case ROUNDS_DEPEND_ON_CENTER -> 35;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 45;
+            case NO_RESTART_RULE -> 95;
         };
     }
 
