@@ -13,6 +13,22 @@ const ACTIVE_CASES = [
   ["the deficit is within 2%", { measured_mw: 98.1 }, "good: Target holds"],
   ["the deficit is within the interval", { measured_mw: 96, ...changeSouth({ margin_mw: 5 }) }, "good: Target holds"],
   ["the interval is wider than 10%", changeSouth({ margin_mw: 11 }), "warning: Uncertain"],
+  [
+    "a deficit within a wide interval has a reported shortfall",
+    { measured_mw: 65, shortfall_mw: 30, ...changeSouth({ margin_mw: 60 }) },
+    "critical: Below target",
+  ],
+  [
+    "a deficit within a narrow interval has a reported shortfall",
+    { measured_mw: 92, shortfall_mw: 8, ...changeSouth({ margin_mw: 9 }) },
+    "warning: Below target",
+  ],
+  [
+    "a deficit within a wide interval has a shortfall below 2%",
+    { measured_mw: 65, shortfall_mw: 1, ...changeSouth({ margin_mw: 60 }) },
+    "warning: Uncertain",
+  ],
+  ["the shed is on target despite a shortfall", { measured_mw: 99, shortfall_mw: 5 }, "good: Target holds"],
   ["the deficit is above 2%", { measured_mw: 97.9 }, "warning: Below target"],
   ["the deficit is above 10%", { measured_mw: 89 }, "critical: Below target"],
   ["the excess is above 2%", { measured_mw: 103 }, "warning: Above target"],

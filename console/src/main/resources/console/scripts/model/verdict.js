@@ -151,7 +151,10 @@ function compareWithTarget(status, nowMillis) {
   const marginMw = computeMarginMw(status);
   const errorMw = (status.measured_mw ?? 0) - targetMw;
   const difference = `${formatQuantity(Math.abs(errorMw), targetMw)} MW`;
-  if (Math.abs(errorMw) <= Math.max(marginMw, TOLERANCE_FRACTION * targetMw)) {
+  const toleranceMw = TOLERANCE_FRACTION * targetMw;
+  // A reported shortfall confirms a deficit, however wide the interval of the measurement is.
+  const isDeficitConfirmed = Math.min(-errorMw, status.shortfall_mw) > toleranceMw;
+  if (!isDeficitConfirmed && Math.abs(errorMw) <= Math.max(marginMw, toleranceMw)) {
     return marginMw > LARGE_FRACTION * targetMw
       ? { tone: "warning", headline: "Uncertain", detail: "The 95% interval is wider than ±10% of the target." }
       : {
