@@ -15,3 +15,6 @@ The earlier event adds no replacements in its last 40 s once it has lost devices
 to the start in the last 5 minutes does not get it.
 
 **Test.** `TargetHoldTest.handsOverWithoutABreakToAnEmergencyThatStartsAtTheEndUnderAProgramWithARest`.
+
+**Still open.** An independent test showed the same for an emergency whose start is amended to the other event's end: it reported no shortfall until about 10 s before its start, and then had 29 of 50 devices.
+`Eligibility.isObtainableFrom` assumes the lead for every event. A fix changes which commands are sent. `TargetHoldTest.handsOverToAnEmergencyWhoseStartIsAmendedToTheEndUnderAProgramWithARest` is expected to fail, with 83 of 170 devices.

@@ -94,6 +94,23 @@ class TargetHoldTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The lead is fixed at the first selection, so an amended start gets no handover",
+            withExceptions = AssertionError.class)
+    void handsOverToAnEmergencyWhoseStartIsAmendedToTheEndUnderAProgramWithARest() {
+        enrollDevices(200);
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        long endMillis = region.nowMillis + 100_000;
+        region.dispatchEvent(region.createSpec("running", 97, 50).setEndMillis(endMillis));
+        EventSpec.Builder emergency = region.createSpec("emergency", 170, 95).setStartMillis(endMillis + 100_000);
+        region.dispatchEvent(emergency);
+        runRounds(1, 200);
+        region.dispatchEvent(emergency.setRevision(2).setStartMillis(endMillis));
+
+        assertThat(runRounds(12, 200).getLast()).isEqualTo(170);
+    }
+
+    @Test
     void rotatesNoDeviceEarlyAfterARaisedDurationLimitAndAChangeOfLeader() {
         enrollDevices(1000);
         putProgram(Program.newBuilder().setMaxEventDurationMillis(1_200_000));
