@@ -9,3 +9,7 @@
 **Cost.** None. A cancel from before the upgrade only empties `Gridshed-Regions`.
 
 **Test.** `AmendmentTest.showsAnOperatorsCancelToTheGridOperator`.
+
+**A regression.** An independent test of this fix sent `cancel-all` within an hour of an event's end, and the completed event lost its period and got a new revision.
+`cancel-all` selects events for that hour, as a margin for clock errors. The cancel now records that the event had ended, and then leaves its document, revision and
+modification time unchanged. It is still final. Test: `AmendmentTest.keepsTheDocumentOfACompletedEventAtACancelAll`.

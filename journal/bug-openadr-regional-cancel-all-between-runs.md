@@ -17,3 +17,10 @@ the end of the last step, a region that had missed an extension would not know o
 The cancel is in the region's audit log, so a cell that is rebuilt empty before the next run has reached it has lost it. So has one that is sent no run through 8 restarts. The cancel of a restore covers no later runs.
 
 **Tests.** `AmendmentTest.startsNoLaterRunAfterARegionsCancelAllInAGap`, `keepsARegionsCancelAllWhenAnEndedEventIsRestarted` and `restartsAnEventThatHadEndedBeforeARegionsCancelAll`, `ReplacedEventTest` and `RandomRevisionsTest`.
+
+**A regression.** An independent test of this fix moved an event from north to south, after a `cancel-all` in south that had selected nothing. South cancelled the
+event on arrival, north was released, and the answer was 409 although the revision was stored. The periods applied to every region, in the scope or not.
+A region that has been outside the scope now gets its own periods, without those times. A request that has stored a revision gets 503 in place of 409.
+If the region was in the scope at its `cancel-all` and the center does not know of it yet, a move to that region alone still ends the event, as the cancel is final there.
+Tests: `AmendmentTest.movesAnEventToARegionWhoseCancelAllWasOutsideTheScope` and `keepsACancelAllOfARegionInTheScopeWhenTheEventMovesThere`.
+`RandomRevisionsTest` checks that a 409 leaves the document unchanged.

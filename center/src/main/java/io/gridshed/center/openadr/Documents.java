@@ -101,7 +101,9 @@ final class Documents {
         if (object.getType() == OpenAdrObject.Type.TYPE_REPORT) {
             result.put("clientID", object.getClientId());
         }
-        if (object.getLink().getIsCancelled() || object.getLink().getIsCancelledByOperator()) {
+        if (object.getLink().getIsCancelled()
+                || (object.getLink().getIsCancelledByOperator()
+                        && !object.getLink().getHasEndedBeforeCancel())) {
             result.putObject("intervalPeriod")
                     .put("start", Times.BEGINNING_OF_TIME)
                     .put("duration", Times.ZERO_DURATION);

@@ -143,7 +143,6 @@ final class EventDispatcher {
                     } else {
                         object.getLinkBuilder().setAppliedWatts(step.getWatts());
                     }
-                    findActiveEvent(link).ifPresent(active -> SuccessorQuotes.assignIncrease(amend, active));
                     store.commitRequest(
                             new Caller(base.getClientId(), key),
                             "step_event",
@@ -244,7 +243,10 @@ final class EventDispatcher {
         if (!earlierEvents.isEmpty()) {
             SuccessorQuotes.addHeldCapacity(creation, earlierEvents.getLast(), replica.getEpochMillis());
             SuccessorQuotes.keepUnreachableShares(creation, earlierEvents, replacesActive);
-            creation.getEventBuilder().addAllSeriesPeriods(SeriesPeriods.listPeriods(base, link));
+            creation.getEventBuilder()
+                    .addAllSeriesPeriods(SeriesPeriods.listPeriods(base, link))
+                    .setReplacementMillis(replica.getEpochMillis());
+            SeriesPeriods.excludePeriodsOutsideScope(creation, earlierEvents);
         }
         if (replacesActive) {
             operation.getOpenadrChangeBuilder().addCancelledEventIds(link.getActiveEventId());
@@ -358,7 +360,6 @@ final class EventDispatcher {
                     .setEventId(link.getActiveEventId())
                     .setTargetWatts(step.get().getWatts())
                     .setEndMillis(link.getOccurrenceEndMillis());
-            SuccessorQuotes.assignIncrease(operation.getAmendEventBuilder(), unfinished.get());
             planned = unfinished.get();
         } else {
             // A first dispatch event needs a region's quote, and is refused without one.

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,6 +79,7 @@ final class ServedEvents {
         }
         Event event = Documents.parseDocument(document, Event.class);
         Program program = getProgram(event);
+        var isRevised = new AtomicBoolean();
         OpenAdrObject result = changeEvent(eventId, base -> {
             if (base.getIsDeleted() && !isVisible(base)) {
                 throw ObjectStore.createNotFound(OpenAdrObject.Type.TYPE_EVENT, eventId);
@@ -85,6 +87,7 @@ final class ServedEvents {
             if (base.getLink().getIsCancelled() || !base.getDocument().equals(Documents.formatDocument(event))) {
                 long modifiedMillis = store.reviseObject(base).getModifiedMillis();
                 dispatcher.reviseEvent(ObjectStore.createCaller(principal), base, event, program, modifiedMillis);
+                isRevised.set(true);
             }
         });
         if (result.getLink().getIsCancelledByOperator()
@@ -97,7 +100,11 @@ final class ServedEvents {
                                         .getLink()
                                         .getActiveEventId()))
                         .isPresent()) {
-            throw ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
+            // A refusal promises that the request has changed nothing.
+            throw isRevised.get()
+                    ? ProblemType.PENDING.createException("The revision is stored, but is not in effect: eventID="
+                            + eventId + " was cancelled by an operator")
+                    : ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
         }
         return result;
     }

@@ -1,8 +1,6 @@
 package io.gridshed.center.openadr;
 
-import com.google.common.collect.Maps;
 import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.EventRecordOrBuilder;
@@ -64,8 +62,9 @@ final class SuccessorQuotes {
                     continue;
                 }
                 boolean isReplaced = replacesLast && earlier.equals(replaced);
-                boolean missesChange =
-                        EventTable.isUndelivered(share) && event.getStartMillis() < share.getHardEndMillis();
+                // A region sheds its share only until the end, which precedes the hard end by the restore window.
+                boolean missesChange = EventTable.isUndelivered(share)
+                        && event.getStartMillis() < share.getHardEndMillis() - earlier.getRestoreWindowMillis();
                 if (share.getIsCancelledLocally() || isReplaced || missesChange) {
                     double fraction = (double) share.getWatts()
                             / (share.getIsCancelledLocally() || hasSameScope(event, earlier)
@@ -93,21 +92,6 @@ final class SuccessorQuotes {
                 .toList();
         creation.clearUnreachableRegions().addAllUnreachableRegions(leftOutRegions);
         event.clearLeftOutRegions().addAllLeftOutRegions(leftOutRegions);
-    }
-
-    /**
-     * An amend scales the shares, so it would give a whole increase to unreachable regions that have kept the whole
-     * target. This gives it to the other regions, in equal parts.
-     */
-    static void assignIncrease(AmendEvent.Builder amend, EventRecord active) {
-        Map<String, Share> reachableShares = Maps.filterValues(
-                active.getSharesMap(), share -> share.getDeliveredRevision() > 0 && !EventTable.isClosed(share));
-        long increaseWatts = amend.getTargetWatts() - active.getTargetWatts();
-        if (increaseWatts > 0 && reachableShares.values().stream().allMatch(share -> share.getWatts() == 0)) {
-            reachableShares
-                    .keySet()
-                    .forEach(region -> amend.putShareWeights(region, (double) increaseWatts / reachableShares.size()));
-        }
     }
 
     /** Returns true only if no device is in the scope of both events. */

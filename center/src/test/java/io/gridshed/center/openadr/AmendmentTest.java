@@ -15,6 +15,7 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.core.region.proto.EventSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,114 @@ class AmendmentTest {
         replaceEvent(eventId, widened);
         assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
                 .isEqualTo(southWatts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void movesAnEventToARegionWhoseCancelAllWasOutsideTheScope(boolean wasInScope) {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createTargetedDocument(500, wasInScope ? "region:south" : "region:north"));
+        center.advanceMinutes(1);
+        replaceEvent(eventId, createTargetedDocument(500, "region:north"));
+        center.advanceMinutes(1);
+        south.cancelEvents("");
+        center.advanceMinutes(1);
+
+        for (int priority : new int[] {50, 40}) {
+            JsonNode moved = createTargetedDocument(500, "region:south").put("priority", priority);
+            assertThat(replaceEvent(eventId, moved).status()).isEqualTo(200);
+            assertThat(south.listRunningEvents())
+                    .extracting(EventSpec::getTargetWatts)
+                    .containsExactly(500_000L);
+        }
+    }
+
+    @Test
+    void keepsACancelAllOfARegionInTheScopeWhenTheEventMovesThere() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createDocument(500, 0, 0, 500));
+        center.secondRegion.setCutOff(true);
+        center.advanceMinutes(15);
+        center.awaitEvent(eventId + "-2", _ -> true);
+        south.cancelEvents("");
+        center.secondRegion.setCutOff(false);
+        ObjectNode moved = createDocument(500, 0, 0, 500);
+        moved.putArray("targets").add("region:south");
+
+        // Status 409 is correct only for a request that stores no revision.
+        waitUntil().until(() -> {
+            String revision = center.sendGet("/events/" + eventId).getHeader("Gridshed-Revision");
+            int status = center.sendRequest("PUT", "/events/" + eventId, moved).status();
+            if (!center.sendGet("/events/" + eventId)
+                    .getHeader("Gridshed-Revision")
+                    .equals(revision)) {
+                assertThat(status).isEqualTo(503);
+            }
+            return status == 409;
+        });
+
+        assertThat(replaceEvent(eventId, moved).status()).isEqualTo(409);
+        assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    @Test
+    void leavesOutACutOffRegionAfterAGapWithinTheRestoreWindow() {
+        double[] kilowatts = new double[14];
+        Arrays.fill(kilowatts, 400);
+        kilowatts[0] = 500;
+        kilowatts[12] = 0;
+        ObjectNode document = createDocument(kilowatts);
+        ((ObjectNode) document.get("intervalPeriod")).put("duration", "PT1M");
+        String eventId = createEvent(document);
+        center.secondRegion.setCutOff(true);
+        center.advanceMinutes(1);
+        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 200_000);
+
+        center.advanceMinutes(11);
+
+        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+                .isEqualTo(400_000);
+    }
+
+    @Test
+    void givesAnOperatorsIncreaseToTheAddedRegionWhileTheFirstIsCutOff() {
+        String eventId = createEvent(createTargetedDocument(100, "region:south"));
+        widenWhileSouthIsCutOff(eventId);
+
+        center.services
+                .events()
+                .amendEvent(OPERATOR, eventId + "-2", new AmendRequest(0.5, null, null, null, null, null));
+
+        assertThat(center.awaitEvent(eventId + "-2", spec -> spec.getRevision() == 2)
+                        .getTargetWatts())
+                .isEqualTo(400_000);
+    }
+
+    @Test
+    void givesAnIncreaseToTheAddedRegionAfterTheFirstHasCancelled() {
+        EventCell south = center.attachCell(center.secondRegion);
+        String eventId = createEvent(createTargetedDocument(100, "region:south"));
+        widenWhileSouthIsCutOff(eventId);
+        south.cancelEvents(eventId);
+        center.secondRegion.setCutOff(false);
+        replaceEvent(eventId, createDocument(100));
+
+        assertThat(replaceEvent(eventId, createDocument(500)).status()).isEqualTo(200);
+
+        assertThat(center.region.events.get(eventId + "-2").getTargetWatts()).isEqualTo(400_000);
+    }
+
+    @Test
+    void keepsTheDocumentOfACompletedEventAtACancelAll() {
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(15);
+        JsonNode completed = center.sendGet("/events/" + eventId).body();
+
+        center.services.events().cancelAllEvents(OPERATOR, CancelRequest.IMMEDIATE);
+
+        Response response = center.sendGet("/events/" + eventId);
+        assertThat(response.body()).isEqualTo(completed);
+        assertThat(response.getHeader("Gridshed-Revision")).isEqualTo("1");
     }
 
     @ParameterizedTest
@@ -286,12 +395,7 @@ class AmendmentTest {
     @Test
     void givesAnIncreaseToTheAddedRegionWhileTheFirstIsCutOff() {
         String eventId = createEvent(createTargetedDocument(100, "region:south"));
-        center.secondRegion.setCutOff(true);
-        waitUntil()
-                .until(() -> center.sendRequest("PUT", "/events/" + eventId, createDocument(100))
-                        .body()
-                        .toString()
-                        .contains("regions=[south]"));
+        widenWhileSouthIsCutOff(eventId);
 
         center.sendRequest("PUT", "/events/" + eventId, createDocument(500));
 
@@ -370,6 +474,15 @@ class AmendmentTest {
         south.cancelEvents(eventId + "-5");
 
         assertThat(south.listRunningEvents()).isEmpty();
+    }
+
+    private void widenWhileSouthIsCutOff(String eventId) {
+        center.secondRegion.setCutOff(true);
+        waitUntil()
+                .until(() -> center.sendRequest("PUT", "/events/" + eventId, createDocument(100))
+                        .body()
+                        .toString()
+                        .contains("regions=[south]"));
     }
 
     private ObjectNode createTargetedDocument(double kilowatts, String target) {

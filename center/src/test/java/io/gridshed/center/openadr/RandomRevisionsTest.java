@@ -6,6 +6,7 @@ import static io.gridshed.center.openadr.TestCenter.createEventDocument;
 import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Closer;
 import io.gridshed.center.EventCell;
@@ -59,6 +60,7 @@ class RandomRevisionsTest {
     private boolean isNarrowed;
     private boolean isCancelled = true;
     private boolean wasPartitioned;
+    private boolean hasChangedScope;
 
     /** The dispatch events that each cell had started when a cancel of the present OpenADR event was in effect there. */
     private final Map<EventCell, List<String>> startedIdsAtCancel = new HashMap<>();
@@ -102,6 +104,7 @@ class RandomRevisionsTest {
                 center.failOver();
                 cells.forEach(EventCell::restartFromSnapshot);
             }
+            waitUntil().pollInterval(Duration.ofMillis(10)).untilAsserted(this::checkNorthShare);
             center.secondRegion.setCutOff(false);
             if (isCancelled) {
                 center.awaitRun("steps", "success");
@@ -111,10 +114,28 @@ class RandomRevisionsTest {
         }
     }
 
-    private void checkTargets() {
+    private long getExpectedWatts() {
         long index = Math.floorDiv(now.getEpochSecond() - start.getEpochSecond(), STEP_SECONDS);
-        long expectedWatts =
-                isCancelled || index < 0 || index >= kilowatts.length ? 0 : Math.round(kilowatts[(int) index] * 1000);
+        return isCancelled || index < 0 || index >= kilowatts.length ? 0 : Math.round(kilowatts[(int) index] * 1000);
+    }
+
+    /** North is never cut off, so it has its share during a partition and after a cancel in south. */
+    private void checkNorthShare() {
+        if (startedIdsAtCancel.containsKey(cells.getFirst())) {
+            return;
+        }
+        long watts = cells.getFirst().listRunningEvents().stream()
+                .filter(spec -> spec.getStartMillis() <= now.toEpochMilli())
+                .mapToLong(EventSpec::getTargetWatts)
+                .sum();
+        // After a change of the scope, the watts that a cut-off region keeps can be the whole target.
+        long minimumWatts = wasPartitioned && hasChangedScope ? 0 : getExpectedWatts() * 4 / 10;
+        assertThat(watts).as("%s", history).isBetween(minimumWatts, getExpectedWatts());
+    }
+
+    private void checkTargets() {
+        checkNorthShare();
+        long expectedWatts = getExpectedWatts();
         List<EventSpec> running = cells.stream()
                 .flatMap(cell -> cell.listRunningEvents().stream())
                 .toList();
@@ -175,6 +196,7 @@ class RandomRevisionsTest {
         remoteId = "e" + ++requestCount;
         history.add("create");
         ObjectNode document = drawDocument(100);
+        hasChangedScope = false;
         if (isPolled) {
             eventId = RegionViews.deriveId("oe-", "iso/" + remoteId);
             publishDocument(document);
@@ -260,7 +282,9 @@ class RandomRevisionsTest {
                 .mapToDouble(value -> 100 * value)
                 .toArray();
         kilowatts[presentIndex] = presentKilowatts;
+        boolean wasNarrowed = isNarrowed;
         isNarrowed = random.nextInt(5) == 0;
+        hasChangedScope |= isNarrowed != wasNarrowed;
         int priority = random.nextInt(4) == 0 ? 40 : 50;
         history.add("start=%s kilowatts=%s priority=%d is_narrowed=%s"
                 .formatted(start, Arrays.toString(kilowatts), priority, isNarrowed));
@@ -272,9 +296,15 @@ class RandomRevisionsTest {
     }
 
     private int sendChange(String method, ObjectNode document, List<Integer> expectedStatuses) {
+        JsonNode previous = center.sendGet("/events/" + eventId).body();
         TestCenter.Response response =
                 center.sendRequest(method, "/events/" + eventId, method.equals("PUT") ? document : "");
         assertThat(response.status()).as("%s %s", history, response.body()).isIn(expectedStatuses);
+        if (response.status() == 409) {
+            assertThat(center.sendGet("/events/" + eventId).body())
+                    .as("%s", history)
+                    .isEqualTo(previous);
+        }
         if (isCancelled && response.status() == 200) {
             cells.forEach(cell -> startedIdsAtCancel.putIfAbsent(cell, listStartedIds(cell)));
             checkCancels();

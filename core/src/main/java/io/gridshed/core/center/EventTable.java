@@ -149,7 +149,10 @@ public final class EventTable {
                 .setPriority(event.getPriority())
                 .addAllReplacedEventIds(event.getReplacedEventIdsList())
                 .setOmittedReplacedCount(event.getOmittedReplacedCount())
-                .addAllSeriesPeriods(event.getSeriesPeriodsList())
+                .addAllSeriesPeriods(
+                        share.hasSeriesPeriods()
+                                ? share.getSeriesPeriods().getPeriodsList()
+                                : event.getSeriesPeriodsList())
                 .setIsCancelled(event.getIsCancelled())
                 .setCancelRampMillis(event.getCancelRampMillis())
                 .build();
@@ -195,10 +198,13 @@ public final class EventTable {
             return EventGuards.requireConfirmation(warnings);
         }
         EventRecord.Builder event = draft.toBuilder().setRevision(1).setEventNumber(events.size() + 1L);
-        RegionShares.splitTarget(draft.getTargetWatts(), capacities)
-                .forEach((region, watts) -> event.putShares(
-                        region,
-                        Share.newBuilder().setWatts(watts).setRevision(1).build()));
+        RegionShares.splitTarget(draft.getTargetWatts(), capacities).forEach((region, watts) -> {
+            Share.Builder share = Share.newBuilder().setWatts(watts).setRevision(1);
+            if (request.containsSeriesPeriods(region)) {
+                share.setSeriesPeriods(request.getSeriesPeriodsOrThrow(region));
+            }
+            event.putShares(region, share.build());
+        });
         // The shares are removed after the split, so that no region takes over the part of one that cancelled.
         listReplacedIds(draft).stream()
                 .flatMap(replacedId -> findEvent(replacedId).stream())
@@ -217,8 +223,11 @@ public final class EventTable {
                 .build();
     }
 
-    /** @param isReversible false for an entry of format version 1, whose values stay even if every region refuses them */
-    Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible) {
+    /**
+     * @param isReversible false for an entry of format version 1, whose values stay even if every region refuses them
+     * @param assignsIncrease false for an entry before format version 4, which never raises a share of 0
+     */
+    Decision amendEvent(AmendEvent request, long nowMillis, boolean isReversible, boolean assignsIncrease) {
         EventRecord current = events.get(request.getEventId());
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -257,16 +266,31 @@ public final class EventTable {
         if (isReversible) {
             RefusedAmends.saveValues(current, event);
         }
-        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
-        long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
-        long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * event.getTargetWatts());
-        RegionShares.splitTarget(
-                        newOpenWatts,
-                        Maps.transformEntries(
-                                openShares,
-                                (region, share) -> request.getShareWeightsOrDefault(region, 1.0 * share.getWatts())))
+        computeAmendedShares(current, openShares, event.getTargetWatts(), assignsIncrease)
                 .forEach((region, watts) -> reviseShare(current, event, region, watts));
         return Decision.newBuilder().addEvents(putEvent(event.build())).build();
+    }
+
+    private static Map<String, Long> computeAmendedShares(
+            EventRecord current, Map<String, Share> openShares, long targetWatts, boolean assignsIncrease) {
+        // In a replacement, regions that are cut off or have cancelled may have kept the whole target. Scaling would
+        // give them the whole increase, so the other regions get it, in equal parts.
+        long increaseWatts = targetWatts - current.getTargetWatts();
+        Map<String, Share> confirmedShares = Maps.filterValues(openShares, share -> share.getDeliveredRevision() > 0);
+        Map<String, Share> recipients = confirmedShares.isEmpty() ? openShares : confirmedShares;
+        if (assignsIncrease
+                && increaseWatts > 0
+                && current.getReplacedEventIdsCount() > 0
+                && recipients.values().stream().allMatch(share -> share.getWatts() == 0)) {
+            Map<String, Long> shares = new TreeMap<>(Maps.transformValues(openShares, Share::getWatts));
+            shares.putAll(RegionShares.splitTarget(increaseWatts, Maps.transformValues(recipients, _ -> 1.0)));
+            return shares;
+        }
+        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
+        long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
+        long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * targetWatts);
+        return RegionShares.splitTarget(
+                newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()));
     }
 
     Decision cancelEvents(CancelEvents request, long nowMillis) {

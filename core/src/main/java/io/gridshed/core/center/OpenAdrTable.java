@@ -101,14 +101,16 @@ public final class OpenAdrTable {
                     || (namedId.isEmpty()
                             && link.getStepsList().stream().anyMatch(step -> earliestMillis < step.getEndMillis()));
             if (isSelected && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
+                boolean hasEnded = hasEnded(link, earliestMillis);
                 // The modification time of a polled event is its server's.
-                long modifiedMillis = object.hasOrigin()
+                long modifiedMillis = object.hasOrigin() || hasEnded
                         ? object.getModifiedMillis()
                         : Math.max(nowMillis, object.getModifiedMillis() + 1);
                 updateLink(
                         object.toBuilder().setModifiedMillis(modifiedMillis).build(),
                         builder -> builder.setIsCancelledByOperator(true)
-                                .setRevision(link.getRevision() + 1)
+                                .setHasEndedBeforeCancel(hasEnded)
+                                .setRevision(link.getRevision() + (hasEnded ? 0 : 1))
                                 .clearSteps());
                 // A center that is restored from an earlier backup finds the cancel in the newest dispatch event.
                 link.getEventIdsList().reversed().stream().limit(1).forEach(selectedIds::add);
@@ -119,9 +121,17 @@ public final class OpenAdrTable {
                 .build();
     }
 
+    /** Returns whether every step of {@code link} has ended, and its active dispatch event too, if it has one. */
+    private boolean hasEnded(EventLink link, long nowMillis) {
+        return link.getStepsList().stream().allMatch(step -> step.getEndMillis() <= nowMillis)
+                && events.findEvent(link.getActiveEventId())
+                        .filter(active -> nowMillis < active.getEndMillis())
+                        .isEmpty();
+    }
+
     /** Applies an amend, and records when an operator's amend overrides the present step of an OpenADR event. */
     Decision amendEvent(AmendEvent request, boolean isByOperator, long nowMillis, int entryVersion) {
-        Decision decision = events.amendEvent(request, nowMillis, entryVersion > 1);
+        Decision decision = events.amendEvent(request, nowMillis, entryVersion > 1, entryVersion >= 4);
         if (entryVersion >= OPERATOR_TRACKING_VERSION
                 && isByOperator
                 && !decision.hasRefusal()

@@ -133,10 +133,13 @@ class RecoveryRecordsTest {
 
     @Test
     void deliversTheWeightedSharesOfAPendingAmend() {
-        center.submitRequest(createTwoRegionRequest());
-        center.deliverEvents("north", "south");
+        // South keeps the whole target of a replacement and has not confirmed it, so north gets the increase.
+        OperatorRequest.Builder creation = createTwoRegionRequest();
+        creation.getCreateEventBuilder().putCapacityWatts("north", 0);
+        creation.getCreateEventBuilder().getEventBuilder().setTargetWatts(100).addReplacedEventIds("E0");
+        center.submitRequest(creation);
+        center.deliverEvents("north");
         OperatorRequest.Builder amend = createAmendRequest(400);
-        amend.getAmendEventBuilder().putShareWeights("north", 3).putShareWeights("south", 1);
         center.submitRequest(amend);
         center.deliverEvents("south");
 
