@@ -30,4 +30,7 @@ public interface ShadowTable {
 
     /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. */
     long getCurtailmentEndMillis(int deviceIndex);
+
+    /** Returns when the device reaches its program's duration limit, or {@code Long.MAX_VALUE} if the state has none. */
+    long getLimitEndMillis(int deviceIndex);
 }

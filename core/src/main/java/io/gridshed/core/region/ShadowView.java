@@ -56,6 +56,11 @@ final class ShadowView implements ShadowTable {
     }
 
     @Override
+    public long getLimitEndMillis(int deviceIndex) {
+        return Eligibility.getLimitEndMillis(getShadow(deviceIndex));
+    }
+
+    @Override
     public boolean isCurtailment(int deviceIndex) {
         return getShadow(deviceIndex).getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE;
     }

@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
@@ -147,12 +148,15 @@ public final class DeviceStatusReader {
                     .setEndMillis(state.getShadows().getCurtailmentEndMillis(deviceIndex));
             if (!hasConfirmedCommand(deviceIndex, observation)) {
                 // The device may still hold the longer lease of a displaced event, or of an earlier revision.
+                long confirmedIndex = observation.getConfirmedIndex();
                 return findUnconfirmedRelease(
-                                deviceIndex, observation.getConfirmedIndex(), commands, curtailment.getEndMillis())
-                        .or(() -> Optional.of(curtailment.build()));
+                                deviceIndex, confirmedIndex, commands, Long.MAX_VALUE, curtailment.getEndMillis())
+                        .or(() -> Optional.of(coverEarlierBegin(
+                                curtailment.build(), deviceIndex, confirmedIndex, commands, nowMillis)));
             }
         } else if (!hasConfirmedCommand(deviceIndex, observation)) {
-            return findUnconfirmedRelease(deviceIndex, observation.getConfirmedIndex(), commands, nowMillis);
+            return findUnconfirmedRelease(
+                    deviceIndex, observation.getConfirmedIndex(), commands, Long.MAX_VALUE, nowMillis);
         } else if (desired.action() instanceof Action.Release release && !hasReportedRelease(observation)) {
             // A ramp of format version 3 or earlier has no limit, which reads as 0.
             long limitedEndMillis = state.getShadows().getCurtailmentEndMillis(deviceIndex);
@@ -171,12 +175,32 @@ public final class DeviceStatusReader {
     }
 
     /**
-     * Returns the longest lease of a replaced state that the device may hold, if it ends after {@code afterMillis}. Only a
-     * confirmation rules one out: the observations are lost in a restart, and a device may apply a command whose
-     * confirmation never arrives.
+     * Replaces an unconfirmed {@code scheduled} phase if a replaced state may curtail the device at {@code nowMillis}.
+     * The end stays that of {@code curtailment}, which the device may have applied too.
+     */
+    private DeviceCurtailment coverEarlierBegin(
+            DeviceCurtailment curtailment,
+            int deviceIndex,
+            long confirmedIndex,
+            List<DeviceCommand> commands,
+            long nowMillis) {
+        if (curtailment.getPhase() != DeviceCurtailment.Phase.PHASE_SCHEDULED) {
+            return curtailment;
+        }
+        return findUnconfirmedRelease(deviceIndex, confirmedIndex, commands, nowMillis, nowMillis)
+                .map(earlier -> earlier.toBuilder()
+                        .setEndMillis(curtailment.getEndMillis())
+                        .build())
+                .orElse(curtailment);
+    }
+
+    /**
+     * Returns the longest lease of a replaced state that the device may hold, if it may begin by {@code maxBeginMillis}
+     * and ends after {@code afterMillis}. Only a confirmation rules one out: the observations are lost in a restart, and a
+     * device may apply a command whose confirmation never arrives.
      */
     private Optional<DeviceCurtailment> findUnconfirmedRelease(
-            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long afterMillis) {
+            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long maxBeginMillis, long afterMillis) {
         DeviceCurtailment.Builder longest = DeviceCurtailment.newBuilder()
                 .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
                 .setAction(EARLIER_ACTION);
@@ -189,7 +213,13 @@ public final class DeviceStatusReader {
                 RegionEvent event = state.findEvent(command.getEventId()).orElseThrow();
                 long endMillis =
                         computeLatestEndMillis(event, deviceIndex, command.getIndex(), releaseIndex, confirmedIndex);
-                if (endMillis > longest.getEndMillis()) {
+                List<Long> beginsMillis = listPossibleBegins(event, command.getIndex(), releaseIndex, confirmedIndex);
+                // The present limit bounds the assignment's earlier states, unless an advanced begin has lowered it.
+                if (index == commands.size() - 1 && Comparators.isInOrder(beginsMillis, Comparator.naturalOrder())) {
+                    endMillis = Math.min(endMillis, state.getShadows().getLimitEndMillis(deviceIndex));
+                }
+                if (endMillis > longest.getEndMillis()
+                        && beginsMillis.stream().anyMatch(beginMillis -> beginMillis <= maxBeginMillis)) {
                     longest.setEventId(event.getEventId()).setEndMillis(endMillis);
                 }
             }
@@ -217,6 +247,23 @@ public final class DeviceStatusReader {
                 : curtailment.toBuilder()
                         .setEndMillis(Math.max(curtailment.getEndMillis(), takeoverMillis + MAX_LEASE_MILLIS))
                         .build();
+    }
+
+    /** Returns the event's planned begin in each revision that the device may follow in one assignment, in log order. */
+    private static List<Long> listPossibleBegins(
+            RegionEvent event, long assignmentIndex, long releaseIndex, long confirmedIndex) {
+        List<Long> beginsMillis = new ArrayList<>();
+        for (EventRevision revision : event.revisions()) {
+            if (revision.logIndex() <= Math.max(assignmentIndex, confirmedIndex)) {
+                beginsMillis.clear();
+            }
+            // The revision at releaseIndex counts too, because it may have lowered the duration limit.
+            if (revision.logIndex() <= releaseIndex) {
+                beginsMillis.add(CommandTimes.getPlannedBeginMillis(
+                        revision.spec(), event.controllerState().getLeadMillis()));
+            }
+        }
+        return beginsMillis;
     }
 
     /** Bounds the end of each state of one assignment, from the one that the device has confirmed on. */

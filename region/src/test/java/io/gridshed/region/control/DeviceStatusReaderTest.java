@@ -15,8 +15,10 @@ import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EarlierResults;
+import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -132,6 +134,66 @@ class DeviceStatusReaderTest {
                 .setEventSpec(spec.toBuilder().setRevision(2).setStartMillis(postponedStart.toEpochMilli())));
 
         assertThat(getLiveState().commands().getLast().start()).isEqualTo(postponedStart);
+    }
+
+    @Test
+    void reportsThatADeviceWhichMissedAPostponementMayBeCurtailedFromTheOriginalStart() {
+        confirmState(false);
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setRevision(2)
+                        .setStartMillis(START.plusSeconds(200).toEpochMilli())));
+        Curtailment scheduled = getCurtailment();
+        assertThat(scheduled.phase()).isEqualTo(Phase.SCHEDULED);
+
+        advanceTo(START);
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns(scheduled.until(), Curtailment::until);
+        confirmState(false);
+        assertThat(getCurtailment()).isEqualTo(scheduled);
+
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder()
+                        .setRevision(3)
+                        .setStartMillis(START.plusSeconds(250).toEpochMilli())));
+        assertThat(getCurtailment()).isEqualTo(scheduled);
+    }
+
+    @Test
+    void reportsTheProgramLimitOfADeviceThatMissedAnAmendedEnd() {
+        EventSpec limited = assignDeviceWithDurationLimit();
+        advanceTo(START.plusSeconds(10));
+        control.applyEntry(control.createEntry()
+                .setEventSpec(limited.toBuilder()
+                        .setRevision(2)
+                        .setEndMillis(END.plusSeconds(600).toEpochMilli())));
+
+        assertThat(getCurtailment())
+                .returns(Phase.ACTIVE, Curtailment::phase)
+                .returns(START.plusSeconds(120), Curtailment::until);
+
+        control.applyEntry(control.createEntry()
+                .setEventSpec(limited.toBuilder()
+                        .setRevision(3)
+                        .setEndMillis(START.plusSeconds(30).toEpochMilli())
+                        .setRestoreWindowMillis(0)));
+        assertThat(getCurtailment())
+                .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
+                .returns(START.plusSeconds(120), Curtailment::until);
+    }
+
+    @Test
+    void coversTheEarlierProgramLimitOfADeviceThatMissedAnAdvancedStart() {
+        EventSpec limited = assignDeviceWithDurationLimit();
+        control.applyEntry(control.createEntry()
+                .setEventSpec(limited.toBuilder()
+                        .setRevision(2)
+                        .setStartMillis(START.minusSeconds(30).toEpochMilli())));
+
+        assertThat(getCurtailment().until()).isAfterOrEqualTo(START.plusSeconds(120));
+        confirmState(false);
+        assertThat(getCurtailment().until()).isEqualTo(START.plusSeconds(90));
     }
 
     @Test
@@ -287,6 +349,25 @@ class DeviceStatusReaderTest {
         assertThat(getCurtailment().until()).isEqualTo(now.plus(Duration.ofMinutes(15)));
         confirmState(true);
         assertThat(getCurtailment().until()).isBetween(END, END.plus(WINDOW));
+    }
+
+    /** Replaces the event with one in which the device has confirmed a duration limit of 120 s. */
+    private EventSpec assignDeviceWithDurationLimit() {
+        cancelEvent(Duration.ZERO);
+        applyChange(RegistryChange.newBuilder()
+                .setPutProgram(Program.newBuilder().setName("summer").setMaxEventDurationMillis(120_000)));
+        applyChange(RegistryChange.newBuilder()
+                .setEnrollDevices(EnrollDevices.newBuilder()
+                        .addDevices(control.getState().getRegistry().getDeviceRecord(0).toBuilder()
+                                .setProgram("summer"))));
+        EventSpec limited = spec.toBuilder().setEventId("limited").build();
+        control.applyEntry(control.createEntry().setEventSpec(limited));
+        control.applyEntry(control.createEntry()
+                .setRound(ControlMessages.createFirstRound("limited", 0).toBuilder()
+                        .setNotBeforeMillis(START.toEpochMilli())));
+        confirmState(false);
+        assertThat(getCurtailment().until()).isEqualTo(START.plusSeconds(120));
+        return limited;
     }
 
     private void applyChange(RegistryChange.Builder change) {
