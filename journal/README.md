@@ -157,6 +157,7 @@ What became of each untried suspicion is listed by area: [access](leads-of-acces
 - [A far-future end refused a medical list](bug-far-future-exemption-end.md)
 - [A feeder's event curtailed other feeders](bug-openadr-hidden-target-widens-scope.md)
 - [A follower voted during an append, and still acknowledged it](bug-vote-during-append.md)
+- [A former region counts the readings of a moved device that has returned to normal (open)](bug-former-region-counts-returned-device.md)
 - [A former region kept a device's old meter range](bug-former-region-meter-range.md)
 - [A former sole voter elected itself on an empty or old disk](bug-former-sole-voter-elects-itself.md)
 - [A header with a digit passed for the first row under a title](bug-header-taken-for-data.md)
@@ -326,6 +327,7 @@ What became of each untried suspicion is listed by area: [access](leads-of-acces
 - [The console dispatched other regions and times than it confirmed](bug-console-dispatch-differs-from-confirmation.md)
 - [The console lost track of an unanswered dispatch](bug-console-loses-unanswered-request.md)
 - [The deletion of an often replaced OpenADR event stopped every center node](bug-openadr-delete-exhausts-heap.md)
+- [The device protocol did not say that a postponement stops a running curtailment](bug-protocol-omits-postponement.md)
 - [The earlier of two overlapping changes of method could settle an event](bug-overlapping-method-changes.md)
 - [The example device misplaced energy after a sleep](bug-example-device-sleep.md)
 - [The example device never uploads a long backlog](bug-example-device-backlog-loop.md)
