@@ -25,16 +25,22 @@ final class MedicalListRequests extends RequestSource {
 
     void sendRequest() {
         if (lists.isEmpty() || random.drawBoolean(0.2)) {
-            lists.add(new MedicalList(chooseHomeId(), "list-" + lists.size(), new ArrayList<>()));
-            importList(lists.getLast());
+            var list = new MedicalList(chooseHomeId(), "list-" + lists.size(), new ArrayList<>());
+            lists.add(list);
+            importList(list, () -> {
+                // The import that follows this removal races with its merge at the center.
+                if (context.hasFaults() && random.nextBoolean()) {
+                    removeExemption(list, random.chooseItem(SimulatedCluster.REGIONS));
+                }
+            });
         } else if (random.nextBoolean()) {
-            importList(random.chooseItem(lists));
+            importList(random.chooseItem(lists), () -> {});
         } else {
-            removeExemption(random.chooseItem(lists));
+            removeExemption(random.chooseItem(lists), chooseSite(0.3));
         }
     }
 
-    private void importList(MedicalList list) {
+    private void importList(MedicalList list, Runnable nextStep) {
         Operation operation = registry.createImportOperation();
         model.exemptions.addListRow(
                 operation,
@@ -45,11 +51,16 @@ final class MedicalListRequests extends RequestSource {
                 ApiCall.createCall("POST", "/v1/exemption-imports")
                         .withBody("home_id,reason\n" + list.homeId() + "," + list.reason()),
                 operator.createRequestId(),
-                response -> operation.recordResponse(
-                        context.getNowMicros(), response.parseUploadOutcome(ExemptionImportReport.class), List.of()));
+                response -> {
+                    operation.recordResponse(
+                            context.getNowMicros(),
+                            response.parseUploadOutcome(ExemptionImportReport.class),
+                            List.of());
+                    nextStep.run();
+                });
     }
 
-    private void removeExemption(MedicalList list) {
+    private void removeExemption(MedicalList list, String site) {
         List<Restriction> exemptions =
                 cluster.readCenterState(state -> state.getRestrictions().listRestrictions().stream()
                         .map(RestrictionRecord::getRestriction)
@@ -60,13 +71,13 @@ final class MedicalListRequests extends RequestSource {
         }
         SimulatedOperator.Change change = operator.sendChange(
                 Description.ofDevices("remove_exemption", List.of()),
-                chooseSite(0.3),
+                site,
                 ApiCall.createCall("DELETE", "/v1/exemptions/{exemption_id}")
                         .withParameter("exemption_id", exemptions.getLast().getRestrictionId()));
         list.removals().add(change.operation);
         change.addCompletionListener(_ -> {
             if (context.hasFaults()) {
-                operator.runLater(EventQueue.SECOND / 10, () -> importList(list));
+                operator.runLater(EventQueue.SECOND / 10, () -> importList(list, () -> {}));
             }
         });
     }
