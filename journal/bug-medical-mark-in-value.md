@@ -16,6 +16,8 @@ A fourth test showed that this took another field's value for a denial (`Life Su
 Each search for a denial near a mark had missed some mark. Now only a whole field denies one: a negation and the mark, or the mark and a negative value that is bound to it. Any mark outside such fields refuses the file,
 and `do not curtail` is never denied. `Don't curtail`, `E-1 Medical`, `Medical Y`, `(Medical)` and `Medical equipment` are marks too.
 
+A fifth test passed `Medical` in a JSON list or object, on its own line and after a label, and `DoNotCurtail`; 16 of 32 such devices were curtailed. Those are marks now, unless the JSON value is negative or empty.
+
 **Cost.** One regular expression for each ignored cell, which was not measured. Ambiguous text refuses a file, such as `Commercial - Medical - Office`, an empty `Medical=`, `Life support - no`, or a denial within a longer sentence.
 
-**Test.** `ProtectiveMarksTest` has these tests' examples; 43 of its 105 failed before the last change. `DeviceFileParserTest.refusesAnExtraColumnThatMayHoldAProtection` and `refusesAMedicalMarkWithinOtherText`.
+**Test.** `ProtectiveMarksTest` has these tests' examples; 43 failed before the fourth change, and 10 before the fifth. `DeviceFileParserTest.refusesAnExtraColumnThatMayHoldAProtection` and `refusesAMedicalMarkWithinOtherText`.

@@ -18,7 +18,15 @@ final class ProtectiveMarks {
     /** These count only as a whole item or a customer class, because they are also part of many names. */
     private static final String ITEM = "(medical|critical.?care)";
 
-    private static final Pattern MARK = Pattern.compile("(?is)do(.not|n.?t).curtail"
+    /** What follows the closing quote of a JSON key whose value is negative or empty. */
+    private static final String NEGATIVE_JSON_VALUE = "\\s*+:\\s*+[\"']?(no?|none|null|f|false|0|n/?a)?[\"']?\\s*+[,}]";
+
+    /** An item on its own line, after a label, or in a JSON list or object. */
+    private static final String STRUCTURED_ITEM = "(^|[|,;:=\\[\"'\\r\\n])\\h*+" + ITEM
+            + "(?=\\h*+($|[|,;\\]\\r\\n])|[\"'](?![a-z]|" + NEGATIVE_JSON_VALUE + "))";
+
+    private static final Pattern MARK = Pattern.compile("(?is)do(.?not|n.?t).?curtail"
+            + "|" + STRUCTURED_ITEM
             + "|" + WORD_START + "(?<!" + WORD_START + "non[ _-])(res)?" + PHRASE
             + "|((^|[|,;/(]|\\s-)\\s*|(\\d|" + WORD_START + "res(idential)?)[ _-])" + ITEM
             + "(?=\\s*($|[|,;:=()]|/(?!\\s*dental))|\\s+(-|y(es)?\\b))");

@@ -68,6 +68,10 @@ public final class CsvReader implements Closeable {
     private final List<String> requiredColumns;
     private final CsvParser parser;
     private final List<String> cells = new ArrayList<>();
+
+    /** By column index, the untrimmed values of the current row that contain a line break. */
+    private final Map<Integer, String> multilineCells = new HashMap<>();
+
     private final Set<String> requestedKeys = new HashSet<>();
     private final LastCharacterReader lines;
     private final long precedingLineCount;
@@ -272,12 +276,17 @@ public final class CsvReader implements Closeable {
 
     private boolean readCells() throws IOException {
         cells.clear();
+        multilineCells.clear();
         boolean hasValue = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             if (cells.isEmpty()) {
                 lineNumber = precedingLineCount + parser.currentTokenLocation().getLineNr();
             }
-            String cell = PADDING.trimFrom(parser.getText());
+            String text = parser.getText();
+            if (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0) {
+                multilineCells.putIfAbsent(cells.size(), text);
+            }
+            String cell = PADDING.trimFrom(text);
             hasValue |= !cell.isEmpty();
             if (cells.size() < header.columnKeys().size()) {
                 cells.add(cell);
@@ -286,6 +295,15 @@ public final class CsvReader implements Closeable {
                         "the row has more values than the %d columns of the header; quote values that contain '%c'"
                                 .formatted(header.columnKeys().size(), header.separator()));
             }
+        }
+        if (!multilineCells.isEmpty() && !requiredColumns.isEmpty()) {
+            QuotedRows.findRepeatedColumn(header, requiredColumns.getFirst(), cells, multilineCells)
+                    .ifPresent(name -> {
+                        throw createError(
+                                ("a double quote joins several lines that each have a %s into one row; remove that quote,"
+                                                + " or the line breaks if the lines are one value")
+                                        .formatted(name));
+                    });
         }
         return hasValue;
     }

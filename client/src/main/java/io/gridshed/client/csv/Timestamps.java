@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Parses the unambiguous spellings of a date and time that spreadsheets and meter systems write. */
 public final class Timestamps {
     private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("\\d{1,2}[/-]\\d{1,2}[/-]\\d{2,4}\\b.*");
+
+    /** A date with dots that starts with two different numbers of at most 12. */
+    private static final Pattern AMBIGUOUS_DOTTED_DATE =
+            Pattern.compile("0?([1-9]|1[0-2])\\.(?!0?\\1\\.)0?([1-9]|1[0-2])\\.\\d{4}.*");
+
     private static final List<DateTimeFormatter> FORMATS = Stream.of(
                     "uuuu-M-d", "uuuu/M/d", "d.M.uuuu", "d MMM uuuu", "d-MMM-uuuu", "MMM d, uuuu")
             .flatMap(date -> Stream.of(createFormat(date, "H", ""), createFormat(date, "h", "[ ]a")))
@@ -45,6 +50,9 @@ public final class Timestamps {
      * time that occurs twice is the later one.
      */
     public static Instant parseEnd(String text, ZoneId zone, @Nullable DateFormat dateFormat) {
+        if (dateFormat == null && AMBIGUOUS_DOTTED_DATE.matcher(text).matches()) {
+            throw createDateOrderError();
+        }
         if (text.contains(":")) {
             return checkExists(parseOccurrences(text, zone, dateFormat), zone).getLast();
         }
@@ -60,9 +68,7 @@ public final class Timestamps {
     /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */
     static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
         if (dateFormat == null && hasAmbiguousDate(text)) {
-            throw new IllegalArgumentException(
-                    "has an ambiguous order of day and month; write the date as YYYY-MM-DD, or"
-                            + " state the date format, as in --date-format " + DateFormat.MONTH_FIRST);
+            throw createDateOrderError();
         }
         return parseOccurrences(dateFormat == null ? text : dateFormat.toIsoOrder(text), zone);
     }
@@ -85,6 +91,11 @@ public final class Timestamps {
         return zone.getRules().getValidOffsets(local).stream()
                 .map(local::toInstant)
                 .toList();
+    }
+
+    private static IllegalArgumentException createDateOrderError() {
+        return new IllegalArgumentException("has an ambiguous order of day and month; write the date as YYYY-MM-DD, or"
+                + " state the date format, as in --date-format " + DateFormat.MONTH_FIRST);
     }
 
     private static List<Instant> checkExists(List<Instant> occurrences, @Nullable ZoneId zone) {

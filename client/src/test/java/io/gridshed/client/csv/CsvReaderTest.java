@@ -72,6 +72,44 @@ class CsvReaderTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "home_id\treason\nH-9\t\"needs oxygen\nH-10\tdialysis\nH-11\tbed 36\"\n",
+                "home_id|reason|until\r\n101|\"|\r\n102|\"|\r\n",
+                "note,home_id\n\"oxygen,A17\nbed 36\",BX204\n",
+                "home_id;note;city\r1f-a0;\"oxygen;Salem\rc2-07;;Salem 2\"\r",
+                "home_id\n\"h1\nh2\"\n"
+            })
+    void refusesAQuotedValueThatContainsRows(String text) {
+        assertThatThrownBy(() -> readHomeIds(text)).hasMessageContainingAll("line 2", "double quote", "home_id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "12 Elm St\nSpringfield, IL",
+                "Ann Lee\n12 Elm St, Apt 4\nSpringfield, IL\n62704",
+                "oxygen\n2026-01-05, renewed\n555-1234, daughter"
+            })
+    void readsAQuotedValueWithSeparatorsAndLineBreaks(String value) throws IOException {
+        assertThat(readHomeIds("home_id,note\n10042,\"" + value + "\"\n10043,\n"))
+                .containsExactly("10042", "10043");
+        assertThat(readHomeIds("note,home_id\n\"" + value + "\",10042\n,10043\n"))
+                .containsExactly("10042", "10043");
+    }
+
+    @Test
+    void refusesAnEndWithDotsWhoseOrderOfDayAndMonthIsAmbiguous() {
+        ZoneId zone = ZoneId.of("UTC");
+
+        assertThatThrownBy(() -> Timestamps.parseEnd("12.01.2028", zone, null)).hasMessageContaining("--date-format");
+        assertThat(Timestamps.parseEnd("12.01.2028", zone, DateFormat.MONTH_FIRST))
+                .isEqualTo("2028-12-02T00:00:00Z");
+        assertThat(Timestamps.parseEnd("13.01.2028", zone, null)).isEqualTo("2028-01-14T00:00:00Z");
+        assertThat(Timestamps.parseEnd("1.01.2028", zone, null)).isEqualTo("2028-01-02T00:00:00Z");
+    }
+
     @Property(seed = "1", tries = 500)
     void readsTheSameValuesWhateverQuotedNamesTheHeaderHas(
             @ForAll @Size(max = 3)
