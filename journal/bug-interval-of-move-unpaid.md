@@ -17,8 +17,8 @@ in the same interval always claims it, so only the first and the last owner of a
 An independent test of this fix found that the claim also covered the lead and the restore window, which no result pays: 0 Wh for 49, for 6 of 6 devices. It now covers the window only
 (`ReadingForwardingTest.keepsTheIntervalOfAMoveThatLiesOutsideTheWindowOfTheSource`).
 
-**What remains.** Readings are forwarded only to earlier owners, so a ceded interval is unpaid if its reading arrives at the source, by an import or after a move back. If the source claims the interval, its event pays for the whole of it, also for what the destination commanded. If the device moves twice within one interval, what the later regions
-curtail in it is paid only if the first one pays for that interval. A correction that names the source for an interval that the destination has taken over has no effect.
+**What remains.** A ceded interval was unpaid if its reading arrived at the source, or after two moves within it; [a later fix](bug-ceded-reading-stays-at-source.md) covers most of that. If the source claims the interval, its event pays for the whole of it, also for what the destination commanded.
+A correction that names the source for an interval that the destination has taken over has no effect.
 
 **Tests.** `ResultParticipantsTest.creditsTheIntervalOfAMoveInWhichOnlyTheNewRegionCurtails`, the tests after it, and `ReadingForwardingTest.keepsAndCorrectsTheIntervalOfAMoveInWhichTheNewRegionSelectsTheDevice`.
 `creditsTheIntervalOfAMoveToTheNewRegionWhileTheFormerEventRuns` is the expected failure for the source's claim.

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingMarkers;
@@ -29,7 +30,7 @@ final class Handovers {
                 deviceIndex,
                 Handover.newBuilder()
                         .setClaimEndMillis(Math.max(
-                                data.registry.getLastAdoptionMillis(deviceIndex),
+                                getInheritedClaimEndMillis(data, deviceIndex),
                                 MovedReadings.getLeaseEndMillis(data.registry, deviceIndex, Long.MAX_VALUE)))
                         .setNextClaimMillis(Long.MAX_VALUE)));
         for (RegionEvent event : data.events.getEvents()) {
@@ -58,6 +59,16 @@ final class Handovers {
             }
         }
         return claims;
+    }
+
+    /** Returns a time, no later than the last adoption, such that no earlier owner claims an interval that starts from it on. */
+    private static long getInheritedClaimEndMillis(RegionData data, int deviceIndex) {
+        long adoptionMillis = data.registry.getLastAdoptionMillis(deviceIndex);
+        Handover adoption = Iterables.getLast(data.registry.listHandovers(deviceIndex), Handover.getDefaultInstance());
+        return adoption.getTransferMillis() == adoptionMillis
+                        && adoption.getNextClaimMillis() >= adoptionMillis + MAX_INTERVAL_MILLIS
+                ? Math.min(adoptionMillis, adoption.getClaimEndMillis())
+                : adoptionMillis;
     }
 
     private static void addClaim(Handover.Builder claim, long beginMillis, long endMillis, long timeMillis) {

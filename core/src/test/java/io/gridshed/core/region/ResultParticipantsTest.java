@@ -150,28 +150,60 @@ class ResultParticipantsTest {
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 7, 8, 9);
     }
 
+    /** The first region's event has the device from {@code startSecond} to {@code endMinute}. Both moves are in minute 4. */
+    @ParameterizedTest
+    @CsvSource({"0, 5", "240, 9", "270, 9"})
+    void takesOverNoIntervalWithTwoMovesThatTheFirstRegionClaims(int startSecond, int endMinute) {
+        RegionFixture first = createSource();
+        long startMillis = START_MILLIS + startSecond * 1000L;
+        first.deliverEvent(createTimedSpec("S", 0, endMinute).setStartMillis(startMillis));
+        first.applyRound(first.planRound("S", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(startMillis));
+        // Without a lease, only the first region's claim covers the interval.
+        curtailAfterSecondMoveInMinute4(releaseFromSource(first, toMillis(4) + 1).toBuilder()
+                .clearLastReleaseMillis()
+                .build());
+
+        assertThat(MovedReadings.isCeded(first.state.getRegistry(), 0, toMillis(4), toMillis(5)))
+                .isFalse();
+        assertThat(listCreditedMinutes("A")).containsExactly(5, 6);
+    }
+
     @Test
-    void takesOverNoIntervalWithTwoMoves() {
-        curtailAfterTwoMovesInMinute4();
+    void takesOverNoIntervalWithTwoMovesOfWhichTheFirstHasNoHandover() {
+        curtailAfterSecondMoveInMinute4(releaseFromSource(createSource(), toMillis(4) + 1).toBuilder()
+                .clearHandover()
+                .build());
 
         assertThat(listCreditedMinutes("A")).containsExactly(5, 6);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The last region cannot tell that neither of two earlier ones pays for the interval",
-            withExceptions = AssertionError.class)
     void creditsAnIntervalWithTwoMovesInWhichOnlyTheLastRegionCurtails() {
-        curtailAfterTwoMovesInMinute4();
+        RegionFixture first = createSource();
+        curtailAfterSecondMoveInMinute4(releaseFromSource(first, toMillis(4) + 1));
 
-        assertThat(listCreditedMinutes("A")).contains(4);
+        assertThat(MovedReadings.isCeded(first.state.getRegistry(), 0, toMillis(4), toMillis(5)))
+                .isTrue();
+        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
     }
 
-    private void curtailAfterTwoMovesInMinute4() {
+    @Test
+    @ExpectedToFail(
+            value = "Only the first and the last owner of an interval can pay for it",
+            withExceptions = AssertionError.class)
+    void creditsAnIntervalWithTwoMovesInWhichOnlyTheSecondRegionCurtails() {
+        adoptDevice(releaseFromSource(createSource(), toMillis(4) + 1));
+        startEvent(createTimedSpec("A", 4, 7));
+        releaseFromSource(region, toMillis(4) + 50_000);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(4);
+    }
+
+    private void curtailAfterSecondMoveInMinute4(TransferRecord firstMove) {
         RegionFixture second = RegionFixture.createRegion(2, 0);
-        TransferRecord record = releaseFromSource(createSource(), toMillis(4) + 1);
         second.applyChange(change ->
-                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addRecords(record)));
+                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addRecords(firstMove)));
         adoptDevice(releaseFromSource(second, toMillis(4) + 2));
         startEvent(createTimedSpec("A", 4, 7));
     }

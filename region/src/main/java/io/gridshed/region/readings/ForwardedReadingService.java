@@ -18,10 +18,10 @@ import io.grpc.stub.StreamObserver;
 /** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */
 public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
     private final ControlPlane control;
-    private final ReadingSink sink;
+    private final OwnerRoutingSink sink;
 
     /** @param sink routes by owner, since the device may have come to this region from yet another one */
-    public ForwardedReadingService(ControlPlane control, ReadingSink sink) {
+    public ForwardedReadingService(ControlPlane control, OwnerRoutingSink sink) {
         this.control = control;
         this.sink = sink;
     }
@@ -51,7 +51,9 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             if (sink.findRejection(chunk) == UploadRejection.EXPIRED) {
                 continue;
             }
-            if (deviceIndex == DeviceIdTable.NOT_FOUND
+            if (deviceIndex != DeviceIdTable.NOT_FOUND && isTakenOver(deviceIndex, chunk)) {
+                batch.addChunk(deviceIndex, chunk);
+            } else if (deviceIndex == DeviceIdTable.NOT_FOUND
                     || wouldCirculate(
                             deviceIndex,
                             ReadingMarkers.getOwnershipMillis(chunk.toReadings().getLast()),
@@ -66,9 +68,16 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             }
         }
         if (!batch.isEmpty()) {
-            sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
+            sink.submitToOwners(batch, ReadingSink.Priority.BACKLOG).join();
         }
         return reply.build();
+    }
+
+    /** Returns whether {@code chunk} has only the reading of a move's interval that this region credits. */
+    private boolean isTakenOver(int deviceIndex, ReadingChunk chunk) {
+        return chunk.getReadingCount() == 1
+                && new ReadingOwnership(control.getState())
+                        .isTakenOver(deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getEndMillis());
     }
 
     /**

@@ -76,6 +76,51 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     @Override
     public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
+        ListMultimap<String, ReadingBatch> copies = collectCededReadings(batch);
+        return copies.isEmpty()
+                ? submitToOwners(batch, priority)
+                : CompletableFuture.allOf(submitToOwners(batch, priority), addCopies(copies, priority));
+    }
+
+    /**
+     * Commits a copy of each reading of a ceded interval to the outbox. Only the destination of the move knows whether it has taken
+     * the interval over. This region credits no ceded interval, so the copy cannot cause a second payment.
+     */
+    CompletableFuture<Void> copyCededReadings(ReadingBatch batch) {
+        return addCopies(collectCededReadings(batch), Priority.BACKLOG);
+    }
+
+    private CompletableFuture<Void> addCopies(ListMultimap<String, ReadingBatch> copies, Priority priority) {
+        return CompletableFuture.allOf(copies.entries().stream()
+                .map(copy -> addToOutbox(copy.getKey(), copy.getValue(), priority))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private ListMultimap<String, ReadingBatch> collectCededReadings(ReadingBatch batch) {
+        ListMultimap<String, ReadingBatch> copies = ArrayListMultimap.create();
+        var cursor = new ReadingCursor();
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
+            if (registry.isOwned(deviceIndex)
+                    && !precedesAdoption(
+                            deviceIndex, cursor.openChunk(bytes, offset, length).getFirstIntervalStartMillis())) {
+                return;
+            }
+            ReadingChunk chunk = ReadingChunk.parseChunk(bytes, offset, length);
+            for (Reading reading : chunk.toReadings()) {
+                long startMillis = reading.intervalStartMillis();
+                String region = ownership.findCededRegion(
+                        deviceIndex, startMillis, startMillis + chunk.getIntervalSeconds() * 1000L);
+                if (!region.isEmpty()) {
+                    ReadingChunk.encodeAll(chunk.getIntervalSeconds(), List.of(reading))
+                            .forEach(copy -> addChunk(copies.get(region), deviceIndex, copy));
+                }
+            }
+        });
+        return copies;
+    }
+
+    /** Like {@link #submitBatch}, but sends nothing to a later owner, so a forwarded reading cannot circulate. */
+    CompletableFuture<Void> submitToOwners(ReadingBatch batch, Priority priority) {
         if (!needsRouting(batch)) {
             return localSink.submitBatch(batch, priority);
         }

@@ -83,8 +83,10 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     /** An imported reading goes to the region that would get its upload. */
     private void importBatch(ReadingBatch batch) {
+        // The copies commit first, because a repeated import skips the rows that this region has stored.
+        routingSink.copyCededReadings(batch).join();
         CompletableFuture<Void> commit = routingSink.needsRouting(batch)
-                ? routingSink.submitBatch(batch, ReadingSink.Priority.BACKLOG)
+                ? routingSink.submitToOwners(batch, ReadingSink.Priority.BACKLOG)
                 : sink.submitWithoutDelay(batch);
         commit.join();
     }

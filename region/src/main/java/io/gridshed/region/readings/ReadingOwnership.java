@@ -55,6 +55,18 @@ record ReadingOwnership(RegionState state) {
                 : state.getRegistry().getFormerRegion(deviceIndex, ReadingMarkers.getOwnershipMillis(reading));
     }
 
+    /** Returns the region that may have taken over an interval which this region has ceded, or the empty string. */
+    String findCededRegion(int deviceIndex, long startMillis, long endMillis) {
+        DeviceRegistry registry = state.getRegistry();
+        if (!MovedReadings.isCeded(registry, deviceIndex, startMillis, endMillis)
+                || !registry.isOwnedAt(deviceIndex, startMillis)) {
+            return "";
+        }
+        // An adoption erases the destination, and records the region from which the device has returned.
+        String returnedFrom = registry.getFormerRegion(deviceIndex, endMillis - 1);
+        return returnedFrom.isEmpty() ? registry.getDestinationRegion(deviceIndex) : returnedFrom;
+    }
+
     boolean isTakenOver(int deviceIndex, long startMillis, long endMillis) {
         return MovedReadings.isTakenOver(state.getRegistry(), state.getEvents(), deviceIndex, startMillis, endMillis);
     }

@@ -229,7 +229,6 @@ class ReadingForwardingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A source forwards no reading to a later owner", withExceptions = AssertionError.class)
     void forwardsAnImportAtTheSourceOfAnIntervalThatWasTakenOver() {
         moveDevice(north, south, toMillis(2) + 1);
         south.selectDevice(toMillis(2) + 2);
@@ -240,15 +239,67 @@ class ReadingForwardingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A source forwards no reading to a later owner", withExceptions = AssertionError.class)
     void forwardsAnIntervalThatWasTakenOverAfterTheDeviceHasReturned() {
         moveDevice(north, south, toMillis(2) + 1);
         south.selectDevice(toMillis(2) + 2);
         moveDevice(south, north, toMillis(4));
-        north.uploadChunk(ALL_READINGS);
+        north.uploadChunk(createCurtailedChunk(4));
         north.deliverTo(south);
 
         assertThat(south.readValues()).containsExactly(2, 3);
+    }
+
+    @Test
+    void forwardsAnUploadAtTheSourceOfAnIntervalThatWasTakenOver() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.selectDevice(toMillis(2) + 2);
+        north.uploadChunk(createChunk(0, 0, 1, 2));
+        north.deliverTo(south);
+
+        assertThat(south.readValues()).containsExactly(2);
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void leavesACededIntervalAtTheSourceUnlessItWasTakenOver(boolean hasReturned) {
+        moveDevice(north, south, toMillis(2) + 1);
+        if (hasReturned) {
+            moveDevice(south, north, toMillis(4));
+        }
+        north.uploadChunk(createChunk(0, 0, 1, 2));
+        north.deliverTo(south);
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2);
+        assertThat(south.readValues()).isEmpty();
+        assertThat(north.readings.getOutbox().getSizeBytes()).isZero();
+        assertThat(south.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    void returnsNoForwardedReadingOfACededInterval() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.uploadChunk(ALL_READINGS);
+        south.deliverTo(north);
+
+        assertThat(north.readings.getOutbox().getSizeBytes()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An adoption erases the destination of the earlier move",
+            withExceptions = AssertionError.class)
+    void forwardsAnIntervalThatWasTakenOverAfterAReturnThroughAThirdRegion() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.selectDevice(toMillis(2) + 2);
+        moveDevice(south, west, toMillis(4));
+        moveDevice(west, north, toMillis(5));
+        north.uploadChunk(createChunk(0, 0, 1, 2));
+        north.deliverTo(west);
+        north.deliverTo(south);
+        west.deliverTo(south);
+
+        assertThat(south.readValues()).containsExactly(2);
     }
 
     @Test

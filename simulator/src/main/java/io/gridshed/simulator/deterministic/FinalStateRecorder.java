@@ -37,6 +37,9 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         /** Returns whether the device came to this region, and was selected here, within the interval of {@code startMillis}. */
         boolean hasAdoptedAndSelected(String deviceId, long startMillis) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
+            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
+                return false;
+            }
             long endMillis = startMillis + INTERVAL_MILLIS;
             long adoptionMillis = registry.getAdoptionMillis(deviceIndex, endMillis - 1);
             return adoptionMillis > startMillis
@@ -50,6 +53,21 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         boolean hasCeded(String deviceId, long startMillis) {
             return MovedReadings.isCeded(
                     registry, registry.findDeviceIndex(deviceId), startMillis, startMillis + INTERVAL_MILLIS);
+        }
+
+        /** Also requires that the source's claim, of which this region has a copy, does not cover the interval. */
+        boolean hasTakenOver(String deviceId, long startMillis) {
+            if (!hasAdoptedAndSelected(deviceId, startMillis)) {
+                return false;
+            }
+            int deviceIndex = registry.findDeviceIndex(deviceId);
+            long endMillis = startMillis + INTERVAL_MILLIS;
+            return registry.listHandovers(deviceIndex).reversed().stream()
+                    .filter(handover ->
+                            handover.getTransferMillis() == registry.getAdoptionMillis(deviceIndex, endMillis - 1))
+                    .limit(1)
+                    .anyMatch(handover ->
+                            handover.getClaimEndMillis() <= startMillis && handover.getNextClaimMillis() >= endMillis);
         }
 
         /** Precedes {@code startMillis} by at most a lease, if the device's new region has assigned the reading to a former one. */
@@ -133,7 +151,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                 ReadingModel.Upload upload =
                         context.model().readings.getDurableUploads().get(key);
                 if (upload != null) {
-                    checkOwnerHasReading(home, intervalStartMillis, holders);
+                    checkOwnerHasReading(home, intervalStartMillis, stores, holders);
                 }
                 if (context.model().readings.mayBeReplaced(key)) {
                     continue;
@@ -161,7 +179,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     private static List<StoredReadings> omitCededCopy(
             List<StoredReadings> holders, String deviceId, long startMillis, int intervalOffset) {
         for (StoredReadings destination : holders) {
-            if (destination.hasAdoptedAndSelected(deviceId, startMillis)) {
+            if (destination.hasTakenOver(deviceId, startMillis)) {
                 int wattHours = destination.getWattHours(deviceId, intervalOffset);
                 return holders.stream()
                         .filter(store -> store.equals(destination)
@@ -202,18 +220,24 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                                 upload.wattHours()));
     }
 
-    private void checkOwnerHasReading(SimulatedHome home, long startMillis, List<StoredReadings> holders) {
+    private void checkOwnerHasReading(
+            SimulatedHome home, long startMillis, List<StoredReadings> stores, List<StoredReadings> holders) {
         // The store's marker counts only if the device's own reading allows that it obeyed a former region.
         boolean mayBeForwarded = !home.hasReportedNoCurtailment(startMillis)
                 || context.model().readings.mayBeReplaced(new ReadingModel.Key(home.deviceId, startMillis));
-        boolean isAtOwner = holders.stream()
-                .anyMatch(store -> store.registry()
+        List<StoredReadings> destinations = stores.stream()
+                .filter(store -> store.hasTakenOver(home.deviceId, startMillis))
+                .toList();
+        // The source credits no interval that it has ceded, so its copy does not suffice.
+        boolean isAtOwner = !destinations.isEmpty()
+                ? holders.containsAll(destinations)
+                : holders.stream()
+                        .anyMatch(store -> store.registry()
                                 .isOwnedAt(
                                         store.registry().findDeviceIndex(home.deviceId),
                                         mayBeForwarded
                                                 ? store.getOwnershipMillis(home.deviceId, startMillis)
-                                                : startMillis)
-                        || store.hasAdoptedAndSelected(home.deviceId, startMillis));
+                                                : startMillis));
         if (!isAtOwner) {
             context.observer()
                     .reportViolation(
