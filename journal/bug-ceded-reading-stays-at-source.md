@@ -14,7 +14,7 @@ The control logs alone still decide who pays, so a copy cannot be paid twice. A 
 | Copy forwarded readings too | Every ordinary move would send its interval back and forth |
 | Let the second of three owners pay | The last owner forwards to the first one, which does not know the second one's selection |
 | End the source's claim at a confirmed release | The log has no time of each confirmation. The home is paid for the interval, though by the former event. |
-| Refuse a correction of a ceded interval at the source | It would also refuse those that no destination has taken over, which no region could then correct |
+| Refuse a correction of a ceded interval that names the source | It would also refuse those that no destination has taken over, which no region could then correct |
 
 **Cost.** One more log entry for a batch that has such a reading.
 

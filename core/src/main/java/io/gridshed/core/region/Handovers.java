@@ -17,7 +17,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Records what {@link MovedReadings} needs to know about each move. From format version 4 on. */
 final class Handovers {
     /** A reading interval divides an hour, so none that contains a move starts this long before it. */
-    private static final long MAX_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+    static final long MAX_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
     private Handovers() {}
 

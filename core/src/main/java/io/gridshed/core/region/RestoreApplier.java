@@ -112,6 +112,7 @@ final class RestoreApplier {
                             .toList(),
                     _ -> {}));
         }
+        var lostHandovers = new LostHandovers(data);
         for (OwnershipHistory history : change.getHistoriesList()) {
             String deviceId = history.getDevice().getDeviceId();
             int deviceIndex = data.registry.findDeviceIndex(deviceId);
@@ -131,7 +132,7 @@ final class RestoreApplier {
                 }
                 deviceIndex = enrollment.redirectDevice(history.getDevice(), history.getDestinationRegion(), release);
             }
-            data.devices.putOwnership(mergeHistory(deviceIndex, history));
+            data.devices.putOwnership(lostHandovers.addReleases(mergeHistory(deviceIndex, history)));
             data.devices.publishDevices();
         }
     }

@@ -164,12 +164,31 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                 }
                 checkInterval(run, offset);
                 if (request.hasCorrection()) {
+                    checkNotCeded(request, run, offset);
                     checkNotForwarded(request, run, offset);
                 }
             }
             runs.add(run);
         }
         return runs;
+    }
+
+    /** Throws if a later owner may credit the interval, and {@code request} came here only because the device has returned. */
+    private void checkNotCeded(ReadingFileBatch request, FileRun run, int offset) {
+        long startMillis = run.getStartMillis(offset);
+        String laterRegion = new ReadingOwnership(control.getState())
+                .findCededRegion(run.deviceIndex(), startMillis, run.getStartMillis(offset + 1));
+        if (request.getIsRegionNamed() || laterRegion.isEmpty() || laterRegion.equals(request.getRegion())) {
+            return;
+        }
+        throw run.createError(
+                offset,
+                "region %s may credit the interval of device_id=%s at %s, in which the device moved; name that region as the owner. Only if it refuses the row, name region %s"
+                        .formatted(
+                                laterRegion,
+                                run.rows().getDeviceId(),
+                                Instant.ofEpochMilli(startMillis),
+                                request.getRegion()));
     }
 
     /** Throws if the value that a result credits may be in the device's former region, where this correction would have no effect. */

@@ -76,7 +76,9 @@ record ReadingOwnership(RegionState state) {
         DeviceRegistry registry = state.getRegistry();
         return mayBelongToFormerRegion(deviceIndex, startMillis)
                         && (startMillis < MovedReadings.getLeaseEndMillis(registry, deviceIndex, startMillis)
-                                || !MovedReadings.hasHandover(registry, deviceIndex, startMillis))
+                                || !MovedReadings.hasHandover(registry, deviceIndex, startMillis)
+                                // The device left and returned, so another region may have curtailed it.
+                                || registry.getAdoptionMillis(deviceIndex, endMillis - 1) > startMillis)
                         && MovedReadings.mayBeForwarded(
                                 registry, state.getEvents(), deviceIndex, startMillis, startMillis, endMillis)
                 ? registry.getFormerRegion(deviceIndex, registry.getAdoptionMillis(deviceIndex, startMillis) - 1)

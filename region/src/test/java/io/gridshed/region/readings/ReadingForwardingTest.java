@@ -25,8 +25,10 @@ import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.OwnershipHistory;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RestoreOwnership;
 import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -300,6 +302,80 @@ class ReadingForwardingTest {
         west.deliverTo(south);
 
         assertThat(south.readValues()).containsExactly(2);
+    }
+
+    @Test
+    void refusesACorrectionOfACededIntervalAfterTheDeviceHasReturned() {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.selectDevice(toMillis(2) + 2);
+        moveDevice(south, north, toMillis(4));
+
+        assertThatThrownBy(() -> north.correctReading(2)).hasMessageContaining("region south may credit");
+        assertThat(south.correctReadingAsNamedOwner(2)).isOne();
+        assertThat(north.correctReading(1)).isOne();
+    }
+
+    @Test
+    void correctsACededIntervalAtTheSourceUnlessItWasTakenOver() {
+        moveDevice(north, south, toMillis(2) + 1);
+        moveDevice(south, north, toMillis(4));
+
+        assertThatThrownBy(() -> south.correctReadingAsNamedOwner(2)).hasMessageContaining("did not own");
+        assertThat(north.correctReadingAsNamedOwner(2)).isOne();
+    }
+
+    @Test
+    void refusesACorrectionThatWouldMissTheForwardedReadingOfAnIntervalWithTwoMoves() {
+        moveDevice(north, south, toMillis(2) - 1);
+        moveDevice(south, north, toMillis(2) + 1);
+        north.selectDevice(toMillis(2) + 2);
+        moveDevice(north, south, toMillis(2) + 20_000);
+        south.uploadChunk(createCurtailedChunk(3));
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2);
+        assertThatThrownBy(() -> south.correctReading(2)).hasMessageContaining("obeyed region north");
+        assertThat(north.correctReadingAsNamedOwner(2)).isOne();
+    }
+
+    @Test
+    void forwardsAnIntervalThatWasTakenOverFromARebuiltSource() throws IOException {
+        uploadAfterLostMove(new Cell("north"));
+
+        assertThat(south.readValues()).containsExactly(2);
+    }
+
+    /** The backup lacks the cancel that let the lost cell cede the interval, so a copy would be paid twice. */
+    @Test
+    void forwardsNoIntervalThatAnEventOfARestoredSourceClaims() throws IOException {
+        var restored = new Cell("north");
+        restored.enrollDevice(DEVICE_ID);
+        restored.selectDevice(toMillis(1));
+        releaseDevice(restored, south, toMillis(5));
+        uploadAfterLostMove(restored);
+
+        assertThat(restored.readValues()).containsExactly(0, 1, 2);
+        assertThat(south.readValues()).isEmpty();
+    }
+
+    /** South takes over interval 2 from north, whose {@code replacement} then gets that reading. */
+    private void uploadAfterLostMove(Cell replacement) {
+        moveDevice(north, south, toMillis(2) + 1);
+        south.selectDevice(toMillis(2) + 2);
+        OwnershipHistory.Builder history = OwnershipHistory.newBuilder()
+                .setDevice(DeviceRecord.newBuilder().setDeviceId(DEVICE_ID))
+                .setFirstMoveMillis(toMillis(2) + 1)
+                .addBoundaryMillis(0)
+                .addBoundaryMillis(toMillis(2) + 1)
+                .addSourceRegions("")
+                .setDestinationRegion(south.name)
+                .setIsFirstSource(true);
+        replacement.applyChange(
+                toMillis(5),
+                RegistryChange.newBuilder()
+                        .setRestoreOwnership(RestoreOwnership.newBuilder().addHistories(history)));
+        replacement.uploadChunk(createChunk(0, 0, 1, 2));
+        replacement.deliverTo(south);
     }
 
     @Test
