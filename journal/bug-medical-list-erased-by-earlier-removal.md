@@ -13,6 +13,7 @@ for its regions' earlier changes.
 
 Repeating the import during one partition would add a copy each time. So a row is also skipped if its exemption is unconfirmed, and was created after the last
 contact with the region. Such an import is `pending`; if the link heals while it waits, it checks those rows again before it acknowledges.
+That exception proved [unsafe](bug-pending-medical-list-erased.md), and was removed.
 
 The alternative was to reaffirm the existing exemption and ignore older removals. A restore of the center would lose the reaffirmation and merge
 the removal again, whereas it recovers a new exemption from the cell. It was not built.

@@ -129,12 +129,25 @@ class ProtectiveImportTest {
 
         assertThat(importExemptions(cluster.shortTimeoutServices, MEDICAL_LIST).pendingRegions())
                 .containsExactly("north");
-        assertThat(importExemptions(cluster.shortTimeoutServices, MEDICAL_LIST).newCount())
-                .isZero();
 
         cluster.north.isReachable = true;
         cluster.awaitConvergence();
         assertThat(cluster.north.isExempt("d1")).isTrue();
+    }
+
+    /** The region may have applied the first copy, lost its reply, and removed the copy before the second import. */
+    @Test
+    void addsAgainTheRowsThatACutOffRegionHasNotConfirmed() throws IOException {
+        cluster.north.isReachable = false;
+        importExemptions(cluster.shortTimeoutServices, MEDICAL_LIST);
+
+        assertThat(importExemptions(cluster.shortTimeoutServices, MEDICAL_LIST).newCount())
+                .isOne();
+
+        cluster.north.isReachable = true;
+        cluster.awaitConvergence();
+        assertThat(cluster.north.state.streamRestrictions()).hasSize(2);
+        assertThat(importExemptions(services, MEDICAL_LIST).newCount()).isZero();
     }
 
     @Test

@@ -32,7 +32,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -113,8 +112,6 @@ public final class ExemptionImporter {
         private final Set<String> restrictionIds = new HashSet<>();
         /** The regions of the skipped rows. An earlier change there may be what puts a device under their exemptions. */
         private final Set<String> skippedRowRegions = new TreeSet<>();
-        /** The skipped rows whose exemption a cut-off region has yet to confirm. */
-        private final Set<ExemptionRequest> unconfirmedRequests = new LinkedHashSet<>();
 
         private final List<Long> expiredLines = new ArrayList<>();
         private final List<Long> unenrolledLines = new ArrayList<>();
@@ -164,9 +161,6 @@ public final class ExemptionImporter {
             if (match.isPresent()) {
                 restrictionIds.add(match.get().restrictionId());
                 skippedRowRegions.addAll(match.get().regions());
-                if (!match.get().isConfirmed()) {
-                    unconfirmedRequests.add(request);
-                }
             }
             return match.isPresent();
         }
@@ -184,11 +178,6 @@ public final class ExemptionImporter {
                         ? Optional.empty()
                         : ConcurrentSpellingCheck.findConflict(spellingChecks, replica);
                 pendingRegions = awaitDelivery();
-                if (pendingRegions.isEmpty() && !unconfirmedRequests.isEmpty()) {
-                    reclassifyUnconfirmedRows();
-                    commitNewRows();
-                    pendingRegions = awaitDelivery();
-                }
             } catch (ProblemException e) {
                 reportIncompleteImport(e.getProblem().title());
                 return;
@@ -215,21 +204,8 @@ public final class ExemptionImporter {
                     List.of());
         }
 
-        /** The regions that were cut off have answered since, and may have reported removals. */
-        private void reclassifyUnconfirmedRows() {
-            List<ExemptionRequest> requests = List.copyOf(unconfirmedRequests);
-            ExistingExemptions existing = findExistingExemptions(requests);
-            for (ExemptionRequest request : requests) {
-                if (!skipIfInForce(request, existing)) {
-                    newRequests.add(request);
-                    unchangedCount--;
-                }
-            }
-        }
-
         private void commitNewRows() throws IOException {
-            for (List<ExemptionRequest> requests : Lists.partition(
-                    newRequests.subList(committedCount, newRequests.size()), ROWS_PER_PROGRESS_REPORT)) {
+            for (List<ExemptionRequest> requests : Lists.partition(newRequests, ROWS_PER_PROGRESS_REPORT)) {
                 restrictionIds.addAll(requests.stream()
                         .gather(Gatherers.mapConcurrent(MAX_IN_FLIGHT_COUNT, this::commitRow))
                         .toList());

@@ -1,7 +1,6 @@
 package io.gridshed.center.service;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -32,13 +31,9 @@ final class ExistingExemptions {
     private final Set<String> mergedRegions;
 
     private final Map<Restriction, RestrictionRecord> newestRecordByContent = new HashMap<>();
-    private final SetMultimap<String, String> pendingRegionsById;
 
-    /**
-     * @param regions those that hold a device of the exemption
-     * @param isConfirmed false if a region has yet to confirm it and is cut off
-     */
-    record Match(String restrictionId, Set<String> regions, boolean isConfirmed) {}
+    /** @param regions those that hold a device of the exemption */
+    record Match(String restrictionId, Set<String> regions) {}
 
     /** @param contents of the rows, as {@link #getContent} returns them */
     ExistingExemptions(CenterReplica replica, RegionLinks links, Set<Restriction> contents) {
@@ -48,7 +43,6 @@ final class ExistingExemptions {
         ExemptionService.streamRecordsInForce(replica)
                 .filter(record -> contents.contains(getContent(record.getRestriction())))
                 .forEach(record -> newestRecordByContent.put(getContent(record.getRestriction()), record));
-        pendingRegionsById = replica.readState(state -> state.getOutbox().findPendingRestrictions());
     }
 
     static Restriction getContent(Restriction restriction) {
@@ -71,18 +65,8 @@ final class ExistingExemptions {
                         .filter(current -> !current.getIsRemoved()
                                 && getContent(current.getRestriction()).equals(content))
                         .map(_ -> state.getRestrictions().findCoveredRegions(restrictionId)))
-                .filter(regions -> regions.stream()
-                        .allMatch(region -> mergedRegions.contains(region) || isUndelivered(record, region)))
-                .map(regions -> new Match(restrictionId, regions, mergedRegions.containsAll(regions)));
-    }
-
-    /** Keeps the repetitions of an import during one partition from adding a copy each. */
-    private boolean isUndelivered(RestrictionRecord record, String region) {
-        return pendingRegionsById.containsEntry(record.getRestriction().getRestrictionId(), region)
-                && links.getLink(region)
-                        .getLastContact()
-                        .filter(contact -> contact.timeMillis() >= record.getCreatedMillis())
-                        .isEmpty();
+                .filter(mergedRegions::containsAll)
+                .map(regions -> new Match(restrictionId, regions));
     }
 
     private Set<String> awaitLocalActions() {
