@@ -57,6 +57,8 @@ final class CenterRecovery {
     private final CenterState center;
     private final Enrollment enrollment;
     private final long nowMillis;
+    /** The registries of all regions, or none if a cell is lost or awaits its rebuild. */
+    private final List<DeviceRegistry> completeRegistries = new ArrayList<>();
 
     /** @param parts the snapshot of {@code state} without its device columns and shadows */
     private record Cell(String region, RegionStateMachine state, boolean isAhead, List<SnapshotPart> parts) {
@@ -86,6 +88,9 @@ final class CenterRecovery {
         List<Cell> cells = allCells.stream()
                 .filter(cell -> cell.state().isDispatchEnabled())
                 .toList();
+        if (lostRegions.isEmpty() && cells.size() == allCells.size()) {
+            cells.forEach(cell -> completeRegistries.add(cell.state().getRegistry()));
+        }
         long backupSequence = center.getOutbox().getLastSequence();
         raiseCounters(states.values());
         List<OutboxItem> appliedItems = new ArrayList<>();
@@ -316,10 +321,18 @@ final class CenterRecovery {
         center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
     }
 
+    /** The next ownership begins where the last one ended. If a lost cell may have owned the device since, it begins now. */
     private TransferRecord createTransferRecord(DeviceRecord device) {
+        long endMillis = 0;
+        for (DeviceRegistry registry : completeRegistries) {
+            int deviceIndex = registry.findDeviceIndex(device.getDeviceId());
+            if (deviceIndex != DeviceIdTable.NOT_FOUND) {
+                endMillis = Math.max(endMillis, registry.getOwnershipEndMillis(deviceIndex));
+            }
+        }
         return TransferRecord.newBuilder()
                 .setDevice(device)
-                .setTransferMillis(nowMillis)
+                .setTransferMillis(endMillis == 0 ? nowMillis : Math.min(endMillis, nowMillis))
                 .build();
     }
 

@@ -344,6 +344,24 @@ class SiteLossTest {
     }
 
     @Test
+    void leavesNoPeriodWithoutAnOwnerAfterARebuildAndARestoreOfTheCenter() {
+        center.importDevices("north", "", "d1");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        moveDevice("d1", "");
+        center.rebuildCell("north");
+        long removalMillis =
+                center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1"));
+        center.nowMillis += HOUR_MILLIS;
+        center.restoreCenter(centerBackup);
+
+        center.importDevices("south", "", "d1");
+        center.deliverAllItems();
+
+        assertThat(center.getCell("south").getRegistry().getLastAdoptionMillis(center.getCellIndex("south", "d1")))
+                .isEqualTo(removalMillis);
+    }
+
+    @Test
     void numbersTheReleaseOfADepartedDeviceBetweenTheLostCellAndTheNewOwner() {
         center.importDevices("south", "", "d1");
         moveDevice("d1", "north");
