@@ -87,7 +87,9 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
     private boolean wouldCirculate(int deviceIndex, long timeMillis, long senderAdoptionMillis, String senderRegion) {
         DeviceRegistry registry = control.getState().getRegistry();
         long adoptionMillis = registry.getNextAdoptionMillis(deviceIndex, timeMillis);
-        return adoptionMillis > senderAdoptionMillis
+        // A sender without a later adoption has copied a ceded interval. This region's adoption may still be pending.
+        return (senderAdoptionMillis == 0 && !registry.isOwnedAt(deviceIndex, timeMillis))
+                || adoptionMillis > senderAdoptionMillis
                 || (adoptionMillis != 0
                         && adoptionMillis == senderAdoptionMillis
                         && registry.getFormerRegion(deviceIndex, timeMillis).equals(senderRegion));

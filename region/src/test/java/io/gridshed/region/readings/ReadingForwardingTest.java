@@ -305,6 +305,52 @@ class ReadingForwardingTest {
     }
 
     @Test
+    void storesNoCopyOfACededIntervalThatArrivesBeforeTheAdoption() {
+        moveDevice(north, south, toMillis(1));
+        releaseDevice(south, north, toMillis(2) + 1);
+        south.files.storeBatch(south.createFileBatch(2).build());
+        south.deliverTo(north);
+
+        assertThat(south.readValues()).containsExactly(77);
+        assertThat(north.readValues()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The new region splits a row without the values that it has forwarded",
+            withExceptions = AssertionError.class)
+    void sharesTheRestOfARowOfWhichOneIntervalWasForwarded() {
+        moveCurtailedDevice(toMillis(2));
+        importRow(south, 3, 0);
+        south.deliverTo(north);
+        importRow(south, 3, 4, 4, 4);
+        south.deliverTo(north);
+
+        assertThat(north.readBlock().getEnergyWattHours(north.getDeviceIndex(), 4))
+                .isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "One region must own every interval of a row", withExceptions = RuntimeException.class)
+    void importsARowThatSpansAMove() {
+        moveDevice(north, south, toMillis(2));
+        importRow(south, 1, 4, 4, 4);
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).containsExactly(4);
+        assertThat(south.readValues()).containsExactly(4, 4);
+    }
+
+    private static void importRow(Cell cell, int firstInterval, int... partWattHours) {
+        ReadingFileBatch.Builder request = cell.createFileBatch(firstInterval);
+        request.getRunsBuilder(0)
+                .setChunk(ByteString.copyFrom(
+                        createChunk(firstInterval, partWattHours).getEncoded()))
+                .setReadingsPerRow(partWattHours.length);
+        cell.files.storeBatch(request.build());
+    }
+
+    @Test
     void refusesACorrectionOfACededIntervalAfterTheDeviceHasReturned() {
         moveDevice(north, south, toMillis(2) + 1);
         south.selectDevice(toMillis(2) + 2);
