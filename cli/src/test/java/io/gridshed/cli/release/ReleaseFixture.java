@@ -97,10 +97,13 @@ final class ReleaseFixture {
                 command, ObjectArrays.concat(arguments, (Object) ("--data-dir=" + dataDirectory)));
     }
 
+    Output sendRequest(String site, String path, String... curlOptions) throws IOException, InterruptedException {
+        return InProcessCluster.runCurl(secrets, config.getNode(site + "-1"), path, curlOptions);
+    }
+
     /** Returns the body of a GET request that must succeed. */
     byte[] readResponse(String site, String path) throws IOException, InterruptedException {
-        Output output = InProcessCluster.runCurl(
-                secrets, config.getNode(site + "-1"), path, "--oauth2-bearer", secrets.readAdministratorToken());
+        Output output = sendRequest(site, path, "--oauth2-bearer", secrets.readAdministratorToken());
         assertThat(output.exitStatus()).as("%s: %s", path, output).isEqualTo(200);
         return output.out().getBytes(UTF_8);
     }
