@@ -10,4 +10,4 @@
 
 **Cost.** A scrape can wait behind searches.
 
-**Test.** That script. No test in CI shows it, since it takes a timed load.
+**Test.** That script, and `NodeRoutesTest`, which needs no timed load.
