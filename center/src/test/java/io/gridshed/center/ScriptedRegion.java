@@ -22,6 +22,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     public volatile double capacityWatts = 1e6;
+    public final Map<String, Double> omittedFractionsByPredecessorId = new ConcurrentHashMap<>();
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
@@ -125,12 +127,10 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
             observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
             return;
         }
-        sendResponse(
-                observer,
-                () -> CapacityQuote.newBuilder()
-                        .setCapacityWatts(capacityWatts)
-                        .setSustainedCapacityWatts(capacityWatts)
-                        .build());
+        var quote = CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).setSustainedCapacityWatts(capacityWatts);
+        Optional.ofNullable(omittedFractionsByPredecessorId.get(spec.getPredecessorEventId()))
+                .ifPresent(quote::setOmittedPredecessorFraction);
+        sendResponse(observer, quote::build);
     }
 
     @Override

@@ -27,11 +27,13 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TargetStep;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.ReplacedEventIds;
 import io.gridshed.server.registry.RegionViews;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -233,7 +235,8 @@ final class EventDispatcher {
             EventLink.Builder link,
             EventRequest request,
             boolean replacesActive) {
-        quoter.prepareCreation(request, operation);
+        Map<String, CapacityQuote> quotes =
+                quoter.prepareCreation(request, Iterables.getLast(link.getEventIdsList(), ""), operation);
         if (operation.hasRefusal()) {
             return;
         }
@@ -242,7 +245,8 @@ final class EventDispatcher {
                 .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
                 .toList());
         if (!earlierEvents.isEmpty()) {
-            SuccessorQuotes.addHeldCapacity(creation, earlierEvents.getLast(), replica.getEpochMillis());
+            SuccessorQuotes.addHeldCapacity(
+                    creation, quotes, earlierEvents.getLast(), replacesActive, replica.getEpochMillis());
             SuccessorQuotes.keepUnreachableShares(creation, earlierEvents, replacesActive);
             creation.getEventBuilder()
                     .addAllSeriesPeriods(SeriesPeriods.listPeriods(base, link))

@@ -6,6 +6,7 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.EventRecordOrBuilder;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RoundSchedule;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,24 +18,37 @@ final class SuccessorQuotes {
     private SuccessorQuotes() {}
 
     /**
-     * A quote omits the devices that {@code previous} holds when the new event selects its own, unless the new event's
-     * priority is higher.
+     * Adds the devices of {@code previous} that a quote omits, because they are held when the new event selects its own.
+     * It also lets a replaced event run to its end, and omits the devices that would rest after that.
+     *
+     * @param replacesPrevious whether {@code previous} is cancelled with this creation
      */
-    static void addHeldCapacity(CreateEvent.Builder creation, EventRecord previous, long nowMillis) {
+    static void addHeldCapacity(
+            CreateEvent.Builder creation,
+            Map<String, CapacityQuote> quotes,
+            EventRecord previous,
+            boolean replacesPrevious,
+            long nowMillis) {
         EventRecord event = creation.getEvent();
         long selectionMillis =
                 RoundSchedule.getSelectionMillis(EventTable.createSpec(event, Share.getDefaultInstance()));
-        if (nowMillis < previous.getStartMillis() - previous.getRampInMillis()
-                || Math.max(nowMillis, selectionMillis) >= EventTable.getHardEndMillis(previous)
-                || event.getPriority() > previous.getPriority()
-                || hasDisjointScope(previous, event)) {
+        boolean mayHoldDevices = nowMillis >= previous.getStartMillis() - previous.getRampInMillis()
+                && Math.max(nowMillis, selectionMillis) < EventTable.getHardEndMillis(previous)
+                && event.getPriority() <= previous.getPriority()
+                && !hasDisjointScope(previous, event);
+        if (!mayHoldDevices && !replacesPrevious) {
             return;
         }
         double coveredFraction = Math.min(1, previous.getQuotedCapacityWatts() / previous.getTargetWatts());
+        // A standing quote has no fraction, nor has that of an earlier release.
+        double defaultFraction = mayHoldDevices ? 1 : 0;
         previous.getSharesMap().forEach((region, share) -> {
-            if (creation.containsCapacityWatts(region)) {
+            CapacityQuote quote = quotes.get(region);
+            if (quote != null) {
+                double omittedFraction =
+                        quote.hasOmittedPredecessorFraction() ? quote.getOmittedPredecessorFraction() : defaultFraction;
                 creation.putCapacityWatts(
-                        region, creation.getCapacityWattsOrThrow(region) + share.getWatts() * coveredFraction);
+                        region, quote.getCapacityWatts() + share.getWatts() * coveredFraction * omittedFraction);
             }
         });
     }

@@ -76,31 +76,35 @@ public final class EventQuoter {
 
     /** Sets {@code operation} to the creation of the event or, if its scope or times are wrong, to a refusal. */
     public void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
-        boolean wasClockUnchecked = replica.getTimeSource().isUnchecked();
-        quoteCreation(request, operation);
-        if (wasClockUnchecked && operation.hasCreateEvent()) {
-            // A region that has quoted is reachable, so its status checks the clock that dates the event.
-            operation.getCreateEvent().getCapacityWattsMap().keySet().stream()
-                    .findFirst()
-                    .ifPresent(region -> {
-                        var _ = links.getLink(region).fetchStatus();
-                        quoteCreation(request, operation.clearCreateEvent());
-                    });
-        }
+        var _ = prepareCreation(request, /* predecessorEventId= */ "", operation);
     }
 
-    private void quoteCreation(EventRequest request, OperatorRequest.Builder operation) {
+    /** Also returns each region's quote, which says what it omits of the devices of {@code predecessorEventId}. */
+    public Map<String, CapacityQuote> prepareCreation(
+            EventRequest request, String predecessorEventId, OperatorRequest.Builder operation) {
+        boolean wasClockUnchecked = replica.getTimeSource().isUnchecked();
+        Map<String, CapacityQuote> quotes = quoteCreation(request, predecessorEventId, operation);
+        if (!wasClockUnchecked || quotes.isEmpty()) {
+            return quotes;
+        }
+        // A region that has quoted is reachable, so its status checks the clock that dates the event.
+        var _ = links.getLink(quotes.keySet().iterator().next()).fetchStatus();
+        return quoteCreation(request, predecessorEventId, operation.clearCreateEvent());
+    }
+
+    private Map<String, CapacityQuote> quoteCreation(
+            EventRequest request, String predecessorEventId, OperatorRequest.Builder operation) {
         EventRecord draft = createDraft(request, operation.getRequestId());
         ScopeResolution scope = resolveScope(draft);
         Optional<String> error = scope.error().or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()));
         if (error.isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
-            return;
+            return Map.of();
         }
         if (refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
-            return;
+            return Map.of();
         }
-        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
+        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, predecessorEventId, scope.regions());
         List<String> expectedRegions = request.expectedRegions();
         // Overload never causes a refusal, which would be final for the key.
         boolean requiresEveryRegion =
@@ -117,7 +121,7 @@ public final class EventQuoter {
                     Refusal.Reason.REASON_CONFLICT,
                     "The event would run in regions=%s, not in expected_regions=%s."
                             .formatted(new TreeSet<>(quotes.byRegion().keySet()), expectedRegions)));
-            return;
+            return Map.of();
         }
         CreateEvent.Builder creation = operation
                 .getCreateEventBuilder()
@@ -128,6 +132,7 @@ public final class EventQuoter {
         if (!Boolean.TRUE.equals(request.confirm())) {
             creation.setGuardLimits(getGuardLimits());
         }
+        return quotes.byRegion();
     }
 
     EventPreview previewEvent(EventRequest request) {
@@ -294,13 +299,17 @@ public final class EventQuoter {
     }
 
     /** Gives an overloaded region a second timeout. */
-    private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
+    private RegionLinks.Answers<CapacityQuote> fetchQuotes(
+            EventRecord draft, String predecessorEventId, Set<String> regions) {
         EventSpec spec = EventTable.createSpec(
-                draft,
-                Share.newBuilder()
-                        .setRevision(1)
-                        .setWatts(draft.getTargetWatts())
-                        .build());
+                        draft,
+                        Share.newBuilder()
+                                .setRevision(1)
+                                .setWatts(draft.getTargetWatts())
+                                .build())
+                .toBuilder()
+                .setPredecessorEventId(predecessorEventId)
+                .build();
         return links.callRegions(
                 regions,
                 link -> link.fetchQuote(spec)

@@ -501,11 +501,38 @@ class AmendmentTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The center adds the earlier event's devices to a quote that already counts them",
-            withExceptions = AssertionError.class)
+    void countsTheDevicesThatWouldRestForAPostponementThatChangesTheScope() {
+        String eventId = createEvent(createTargetedDocument(1500, "device_type:water_heater"));
+        setCapacityWatts(250_000);
+        setOmittedFraction(eventId, 1);
+
+        assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 4100))
+                        .status())
+                .isEqualTo(409);
+        assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 1600))
+                        .status())
+                .isEqualTo(200);
+        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+    }
+
+    @Test
+    void countsOnlyTheHeldDevicesInANarrowerScope() {
+        String eventId = createEvent(createDocument(1500));
+        setCapacityWatts(250_000);
+        setOmittedFraction(eventId, 0.25);
+
+        assertThat(replaceEvent(eventId, createTargetedDocument(1800, "device_type:thermostat"))
+                        .status())
+                .isEqualTo(409);
+        assertThat(replaceEvent(eventId, createTargetedDocument(1700, "device_type:thermostat"))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void countsNoHeldCapacityTwiceForAnEmergencyThatSelectsInTheRestoreWindow() {
         String eventId = createEvent(createDocument(1500, 1500, 1500).put("priority", 5));
+        setOmittedFraction(eventId, 0);
 
         assertThat(replaceEvent(
                                 eventId,
@@ -543,6 +570,12 @@ class AmendmentTest {
         ObjectNode document = createDocument(kilowatts);
         document.putArray("targets").add(target);
         return document;
+    }
+
+    /** {@code PredecessorQuoteTest} shows the fraction that a region reports in each case. */
+    private void setOmittedFraction(String eventId, double fraction) {
+        center.region.omittedFractionsByPredecessorId.put(eventId, fraction);
+        center.secondRegion.omittedFractionsByPredecessorId.put(eventId, fraction);
     }
 
     private void setCapacityWatts(double watts) {

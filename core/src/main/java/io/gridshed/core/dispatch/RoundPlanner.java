@@ -66,10 +66,18 @@ public final class RoundPlanner {
         ResponseCurves curves = createCurves();
         SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
                 .createSupplyCurve(createPriors(survey.design(), survey.strata(), curves));
-        return CapacityQuotes.createQuote(spec, survey, supply, curves, settings)
+        CapacityQuote.Builder quote = CapacityQuotes.createQuote(spec, survey, supply, curves, settings)
                 .setCandidateCount(availability.eligible().getCardinality())
-                .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis))
-                .build();
+                .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis));
+        state.findEvent(spec.getPredecessorEventId())
+                .map(RegionEvent::assignedDevices)
+                .filter(assigned -> !assigned.isEmpty())
+                .ifPresent(assigned -> {
+                    RoaringBitmap omitted = state.findDevicesInScope(spec.getScope(), availability.eligible());
+                    quote.setOmittedPredecessorFraction(
+                            (double) RoaringBitmap.andCardinality(assigned, omitted) / assigned.getCardinality());
+                });
+        return quote.build();
     }
 
     /**
