@@ -1,16 +1,21 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LogGap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Keeps the figures of an event's status that need a scan of its devices, so that frequent reads of a large event share
@@ -98,14 +103,54 @@ final class EventCountCache {
     private Figures scanEvent(RegionEvent event) {
         long operatorChangeCount = countOperatorChanges();
         long nowMillis = regionTimeMillis.getAsLong();
+        EventCounts counts = observations.countEventDevices(event, nowMillis);
         var figures = new Figures(
-                observations.countEventDevices(event, nowMillis),
+                counts.toBuilder()
+                        .setUnconfirmedReleaseCount(
+                                counts.getUnconfirmedReleaseCount() + countUnknownLeases(event, nowMillis))
+                        .build(),
                 state.getRegistry().countHomes(event.assignedDevices()),
                 state.findOptedOutDevices(event.getEventId(), event.selectedDevices())
                         .getCardinality());
         scansByEventId.put(
                 event.getEventId(), new Scan(event, operatorChangeCount, nowMillis, figures, new AtomicBoolean()));
         return figures;
+    }
+
+    /** Returns an upper bound, since any device in scope that has not confirmed its present command may hold one. */
+    private int countUnknownLeases(RegionEvent event, long nowMillis) {
+        if (!mayHaveUnknownLeases(event, nowMillis)) {
+            return 0;
+        }
+        RoaringBitmap unselected = state.findDevicesInScope(event.getSpec().getScope(), event.selectedDevices());
+        unselected.and(state.findOwnedDevices());
+        return RoaringBitmap.andNotCardinality(unselected, observations.filterConfirmedDevices(unselected));
+    }
+
+    /** Returns whether {@code event} has stopped, and a lease that a lost cell granted for it may not have expired. */
+    boolean mayHaveUnknownLeases(RegionEvent event, long nowMillis) {
+        return !event.isRunning()
+                && state.getLogGaps().stream().anyMatch(gap -> mayHaveLeasesFromGap(event, gap, nowMillis));
+    }
+
+    private static boolean mayHaveLeasesFromGap(RegionEvent event, LogGap gap, long nowMillis) {
+        // A gap has no end until the rebuild has finished.
+        long gapEndMillis = gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis();
+        if (nowMillis >= gapEndMillis + RegionEvent.MAX_LEASE_MILLIS || event.wasFinishedBy(gap.getStartMillis())) {
+            return false;
+        }
+        List<EventSpec> specs =
+                event.revisions().stream().map(EventRevision::spec).toList();
+        long hardEndMillis = specs.stream()
+                .mapToLong(RegionEvent::computeScheduledHardEndMillis)
+                .reduce(0, Math::max);
+        if (specs.stream().mapToInt(EventSpec::getRevision).distinct().count()
+                < event.getSpec().getRevision()) {
+            // A revision that this log lacks may have had an earlier start or a later end.
+            return nowMillis < hardEndMillis + RegionEvent.MAX_LEASE_MILLIS;
+        }
+        return nowMillis < hardEndMillis
+                && specs.stream().anyMatch(spec -> RoundSchedule.getSelectionMillis(spec) <= gapEndMillis);
     }
 
     private long getAgeMillis(Scan scan) {

@@ -141,7 +141,9 @@ public final class StatusReader {
     }
 
     private boolean mayHaveLeases(RegionEvent finishedEvent) {
-        return control.getRegionTimeMillis() < finishedEvent.getLatestLeaseEndMillis();
+        long nowMillis = control.getRegionTimeMillis();
+        return nowMillis < finishedEvent.getLatestLeaseEndMillis()
+                || eventCounts.mayHaveUnknownLeases(finishedEvent, nowMillis);
     }
 
     Optional<RegionDeviceStatus> findDeviceStatus(String deviceId) {

@@ -10,7 +10,9 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -18,18 +20,21 @@ import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.region.proto.DeliverEventResponse;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RebuildDeliveryTest {
     private final ManualTimeSource time = new ManualTimeSource();
     private final RegionStateMachine state = new RegionStateMachine();
     private final RegionClock clock = time.createConfirmedClock(1);
+    private final DeviceObservations deviceObservations = new DeviceObservations();
     private final RegionObservations observations =
-            PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
+            PartitionReader.readWholeRegion(state, deviceObservations, DispatchSettings.DEFAULT);
     private final ControlLog control =
             new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
     private final RegionControlRpcService service = new RegionControlRpcService(
@@ -64,10 +69,42 @@ class RebuildDeliveryTest {
 
     /** The lost cell had curtailed the 3 devices, and they have been offline since. */
     @Test
-    @ExpectedToFail(
-            value = "An event counts only the devices that the present cell has selected",
-            withExceptions = AssertionError.class)
     void countsTheLeasesOfALostCellAsUnconfirmedReleases() {
+        rebuildCell();
+        EventSpec spec = createSpec("E1", START_MILLIS);
+        applyEvent(spec);
+        assertUnconfirmedReleaseCount(0);
+
+        applyEvent(spec.toBuilder().setRevision(2).setIsCancelled(true).build());
+
+        assertUnconfirmedReleaseCount(3);
+        deviceObservations.recordConfirmation(0, state.getShadows().getIndex(0));
+        assertUnconfirmedReleaseCount(2);
+        time.advanceTime(Duration.ofMillis(RegionEvent.MAX_LEASE_MILLIS));
+        assertUnconfirmedReleaseCount(0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-61, 1, 0", "-61, 2, 3", "-76, 2, 0", "120, 1, 0", "120, 2, 3"})
+    void countsLeasesOutsideTheWindowOnlyIfTheCellLacksARevision(
+            int startMinutes, int firstRevision, int expectedCount) {
+        rebuildCell();
+        EventSpec.Builder spec = createSpec("E1", time.getEpochMillis() + startMinutes * 60_000L).toBuilder();
+        applyEvent(spec.setRevision(firstRevision).build());
+
+        applyEvent(spec.setRevision(firstRevision + 1).setIsCancelled(true).build());
+
+        assertUnconfirmedReleaseCount(expectedCount);
+    }
+
+    private void assertUnconfirmedReleaseCount(int expectedCount) {
+        var status = new StatusReader("north-1", control, observations)
+                .getEventStatus(state.findEvent("E1").orElseThrow(), 0);
+        assertThat(status.getUnconfirmedReleaseCount()).isEqualTo(expectedCount);
+        assertThat(status.getHasUnconfirmedLeases()).isEqualTo(expectedCount > 0);
+    }
+
+    private void rebuildCell() {
         clock.applySamples(List.of(), 0);
         clock.applySamples(List.of(), 0);
         control.initializeCell("cell").join();
@@ -77,19 +114,10 @@ class RebuildDeliveryTest {
         control.applyRegistryChange(createEnrollment(2, 3)).join();
         control.applyRegistryChange(RegistryChange.newBuilder()
                         .setCenterSequence(3)
-                        .setFinishRebuild(FinishRebuild.getDefaultInstance())
+                        .setFinishRebuild(
+                                FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance()))
                         .build())
                 .join();
-        EventSpec spec = createSpec("E1", START_MILLIS);
-        applyEvent(spec);
-
-        applyEvent(spec.toBuilder().setRevision(2).setIsCancelled(true).build());
-
-        var statusReader = new StatusReader("north-1", control, observations);
-        assertThat(statusReader
-                        .getEventStatus(state.findEvent("E1").orElseThrow(), 0)
-                        .getUnconfirmedReleaseCount())
-                .isEqualTo(3);
     }
 
     private void applyEvent(EventSpec spec) {
