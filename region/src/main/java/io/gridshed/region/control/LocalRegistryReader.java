@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterators;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemType;
@@ -14,10 +15,12 @@ import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,18 +90,22 @@ final class LocalRegistryReader implements RegistryReader {
         String afterId = Strings.nullToEmpty(page.cursor());
         return Page.collectPage(
                 ScanThrottle.filterStream(
-                        state.streamRestrictions()
-                                .dropWhile(restriction ->
-                                        restriction.getRestrictionId().compareTo(afterId) <= 0)
-                                .flatMap(restriction -> findLocalPart(restriction).stream()),
-                        filter),
+                                state.streamRestrictions()
+                                        .dropWhile(restriction ->
+                                                restriction.getRestrictionId().compareTo(afterId) <= 0)
+                                        .map(restriction -> findLocalPart(restriction, filter)),
+                                Optional::isPresent)
+                        .map(Optional::orElseThrow),
                 page.limit(),
-                Restriction::getRestrictionId,
-                restriction -> RegionViews.describeRestriction(restriction, null, List.of()));
+                Exemption::exemptionId,
+                Function.identity());
     }
 
-    /** Every region stores every exempt home, since it may get a device of that home. Only its own are listed. */
-    private Optional<Restriction> findLocalPart(Restriction restriction) {
+    /**
+     * Every region stores every exempt home, since it may get a device of that home. Only its own are listed. A page can
+     * cover millions of devices, so the identifiers beyond the listed ones are read only for {@code filter}, and not kept.
+     */
+    private Optional<Exemption> findLocalPart(Restriction restriction, Predicate<Restriction> filter) {
         RoaringBitmap devices =
                 state.findRestrictedDevices(restriction.getRestrictionId()).orElseGet(RoaringBitmap::new);
         if (devices.isEmpty()) {
@@ -106,15 +113,30 @@ final class LocalRegistryReader implements RegistryReader {
         }
         Set<String> namedHomeIds = Set.copyOf(restriction.getHomeIdsList());
         Set<String> localHomeIds = new LinkedHashSet<>();
-        Restriction.Builder part = restriction.toBuilder().clearHomeIds();
-        for (int deviceIndex : devices) {
-            String homeId = registry.getHomeId(deviceIndex);
-            if (namedHomeIds.contains(homeId)) {
-                localHomeIds.add(homeId);
-            } else {
-                part.addDeviceIds(registry.getDeviceId(deviceIndex));
+        RoaringBitmap namedDevices = devices;
+        if (!namedHomeIds.isEmpty()) {
+            namedDevices = new RoaringBitmap();
+            for (int deviceIndex : devices) {
+                String homeId = registry.getHomeId(deviceIndex);
+                if (namedHomeIds.contains(homeId)) {
+                    localHomeIds.add(homeId);
+                } else {
+                    namedDevices.add(deviceIndex);
+                }
             }
         }
-        return Optional.of(part.addAllHomeIds(localHomeIds).build());
+        Restriction.Builder part = restriction.toBuilder().clearHomeIds().addAllHomeIds(localHomeIds);
+        Iterator<String> deviceIds = Iterators.transform(namedDevices.iterator(), registry::getDeviceId);
+        Iterators.limit(deviceIds, RegionViews.MAX_LISTED_ID_COUNT).forEachRemaining(part::addDeviceIds);
+        Restriction listedPart = part.build();
+        boolean isMatch = filter.test(listedPart);
+        if (!isMatch && deviceIds.hasNext()) {
+            deviceIds.forEachRemaining(part::addDeviceIds);
+            isMatch = filter.test(part.build());
+        }
+        return isMatch
+                ? Optional.of(
+                        RegionViews.describeRestriction(listedPart, namedDevices.getCardinality(), null, List.of()))
+                : Optional.empty();
     }
 }

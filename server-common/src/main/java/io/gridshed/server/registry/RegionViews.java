@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class RegionViews {
     private static final double WATTS_PER_MW = 1e6;
     private static final double NORMAL_QUANTILE_95 = 1.96;
-    private static final int MAX_LISTED_ID_COUNT = 100;
+    public static final int MAX_LISTED_ID_COUNT = 100;
 
     private RegionViews() {}
 
@@ -163,7 +163,13 @@ public final class RegionViews {
     /** @param origin the center's record, or null for a restriction as a region knows it */
     public static Exemption describeRestriction(
             Restriction restriction, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
-        boolean hasIds = restriction.getDeviceIdsCount() + restriction.getHomeIdsCount() > 0;
+        return describeRestriction(restriction, restriction.getDeviceIdsCount(), origin, pendingRegions);
+    }
+
+    /** {@code restriction} needs only the first {@link #MAX_LISTED_ID_COUNT} of its {@code deviceCount} devices. */
+    public static Exemption describeRestriction(
+            Restriction restriction, int deviceCount, @Nullable RestrictionRecord origin, List<String> pendingRegions) {
+        boolean hasIds = deviceCount + restriction.getHomeIdsCount() > 0;
         return new Exemption(
                 restriction.getRestrictionId(),
                 restriction.getKind() == RestrictionKind.RESTRICTION_KIND_OPT_OUT
@@ -172,7 +178,7 @@ public final class RegionViews {
                 Strings.emptyToNull(restriction.getReason()),
                 toInstant(restriction.getEndMillis()),
                 Strings.emptyToNull(restriction.getEventId()),
-                hasIds ? restriction.getDeviceIdsCount() : null,
+                hasIds ? deviceCount : null,
                 nullIfEmpty(restriction.getDeviceIdsList().stream()
                         .limit(MAX_LISTED_ID_COUNT)
                         .toList()),

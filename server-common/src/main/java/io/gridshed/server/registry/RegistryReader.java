@@ -28,7 +28,11 @@ public interface RegistryReader {
     /** Streams the enrolled devices in the order of their indexes, from {@code startIndex} on. */
     Stream<EnrolledDevice> streamDevices(int startIndex);
 
-    /** Lists those of the exemptions in force whose restriction satisfies {@code filter}. */
+    /**
+     * Lists those of the exemptions in force whose restriction satisfies {@code filter}.
+     *
+     * @param filter if it accepts a restriction with a subset of its devices, it must accept it with all of them
+     */
     Page<Exemption> listExemptions(PageRequest page, Predicate<Restriction> filter);
 
     /** A device with its index at this site. */

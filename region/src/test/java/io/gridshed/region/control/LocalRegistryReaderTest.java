@@ -1,0 +1,74 @@
+package io.gridshed.region.control;
+
+import static io.gridshed.region.control.ControlMessages.createEnrollment;
+import static io.gridshed.region.control.ControlMessages.createEpochChange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.operator.Exemption;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.PartitionReader;
+import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.replication.InMemoryLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LocalRegistryReaderTest {
+    private final ManualTimeSource time = new ManualTimeSource();
+    private final RegionStateMachine state = new RegionStateMachine();
+    private final RegionClock clock = time.createConfirmedClock(1);
+    private final RegionObservations observations =
+            PartitionReader.readWholeRegion(state, new DeviceObservations(), DispatchSettings.DEFAULT);
+    private final ControlLog control =
+            new ControlLog(new InMemoryLog(new ControlStateMachine(state)), state, clock, observations, time);
+    private final LocalRegistryReader reader =
+            new LocalRegistryReader("north", control, new StatusReader("north-1", control, observations));
+
+    @BeforeEach
+    void addRestrictions() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        control.initializeCell("cell").join();
+        control.applyRegistryChange(createEpochChange("cell")).join();
+        control.applyRegistryChange(createEnrollment(2, 1000)).join();
+        for (int index = 0; index < 2; index++) {
+            var restriction = Restriction.newBuilder().setRestrictionId("r" + index);
+            IntStream.range(0, 999 + index).forEach(number -> restriction.addDeviceIds("d" + number));
+            state.applyEntry(
+                    state.getAppliedIndex() + 1,
+                    RegionStateMachine.createEntry(time.getEpochMillis())
+                            .setRegistryChange(RegistryChange.newBuilder()
+                                    .setCenterSequence(3 + index)
+                                    .setAddRestriction(restriction))
+                            .build());
+        }
+    }
+
+    @Test
+    void readsOnlyTheListedIdentifiersOfAMatchingRestriction() {
+        List<Restriction> filtered = new ArrayList<>();
+
+        Page<Exemption> page = reader.listExemptions(new PageRequest(null, 10), filtered::add);
+
+        assertThat(page.items()).extracting(Exemption::deviceCount).containsExactly(999, 1000);
+        assertThat(page.items().getFirst().deviceIds()).hasSize(100);
+        assertThat(filtered).extracting(Restriction::getDeviceIdsCount).containsExactly(100, 100);
+    }
+
+    @Test
+    void findsARestrictionByAnUnlistedIdentifier() {
+        Page<Exemption> page = reader.listExemptions(
+                new PageRequest(null, 10),
+                restriction -> restriction.getDeviceIdsList().contains("d999"));
+
+        assertThat(page.items()).extracting(Exemption::exemptionId).containsExactly("r1");
+    }
+}
