@@ -8,10 +8,10 @@ An unchanged target was not guarded in any scope.
 
 **Fix.** The share is added only if the scopes can overlap and the new event selects before the hard end of the old one. A target that moves to a disjoint scope is guarded as new.
 
-**Cost.** For scopes that overlap in part, the whole share still counts, which errs toward acceptance. A narrowing is a reduction, and stays unguarded.
+**Cost.** A narrowing is a reduction, and stays unguarded.
 
 **Tests.** `AmendmentTest.guardsATargetThatMovesToOtherDevices` and `countsNoHeldCapacityTwiceForAStartAfterTheEnd`.
 
 A later review found one more case: an emergency that selects in its predecessor's restore window can take those devices, so its quote already has them.
-That case is open (`AmendmentTest.countsNoHeldCapacityTwiceForAnEmergencyThatSelectsInTheRestoreWindow`, expected to fail). Adding nothing there was tried and undone: under a
-program with a rest the quote lacks them, and an independent test showed that the guard then refused a postponement while 80 homes stayed curtailed. The center cannot tell the two quotes apart.
+Adding nothing there was tried and undone: under a program with a rest the quote lacks them, and an independent test showed that the guard then refused a postponement
+while 80 homes stayed curtailed. The center cannot tell the two quotes apart, so [the region now says what it omits](bug-openadr-guard-guesses-held-devices.md).

@@ -9,7 +9,7 @@ It got 409, and the homes stayed curtailed. An unchanged target passed, because 
 
 **Fix.** For a replacement in the same scope, the guard uses at least the capacity that was quoted for the replaced event. An amendment without a replacement is guarded by that figure too.
 
-**Cost.** The guard errs toward acceptance if the capacity has fallen since. The quote itself is unchanged, so the first shares still omit those devices,
-and a postponement that also changes the scope and raises the target is still judged by it.
+**Cost.** The guard errs toward acceptance if the capacity has fallen since. The first shares, and a postponement that also changes the scope,
+needed [a second fix](bug-openadr-guard-guesses-held-devices.md).
 
 **Test.** `AmendmentTest.guardsAPostponementIntoTheDevicesRestByTheReplacedEventsCapacity` failed without the fix.

@@ -13,8 +13,7 @@ The center prefers the former region's own record.
 At first the bound after a rebuild needed an event within 15 minutes of it. Another independent test postponed the event by 2 hours, or restored both sites from a backup that preceded it, and 8 of 8 curtailed devices
 were again shown without a curtailment. A new cell cannot know what the lost one commanded, so the condition is removed.
 
-**Not fixed.** An event's `unconfirmed_release_count` has only the devices that the present cell selected. It is 0 while the lost leases run, and the console says that every device has confirmed.
-The new cell cannot tell which event an offline device holds. `RebuildDeliveryTest.countsTheLeasesOfALostCellAsUnconfirmedReleases` is expected to fail.
+An event's `unconfirmed_release_count` had [the same omission](bug-release-count-omits-lost-leases.md).
 
 **Cost.** For those 15 minutes after a rebuild, offline devices that the lost cell had not selected show the bound too, also if no event ran.
 

@@ -6,6 +6,7 @@ An independent stress test left these suspicions without following them.
 |---|---|
 | Concurrent opt-outs of 40,000 devices fail a cancel | [Reproduced and fixed](bug-large-requests-delay-cancel.md) |
 | Every route at its limits of size and concurrency | Two more causes delayed a cancel: [handshakes](bug-handshake-burst-starves-cancel.md) and [OpenADR documents](bug-openadr-documents-delay-cancel.md) |
+| A region's `GET /v1/exemptions` leaves requests unanswered | [Reproduced and fixed](bug-exemption-list-fills-heap.md) |
 | A program with a decomposed `é` can be defined and never assigned | Reproduced and fixed: the name is normalized as a device file's is. `ReconciliationTest.definesAProgramUnderTheNormalizedNameThatADeviceFileUses` failed before |
 | A header with 70,000 columns takes quadratic time | No longer: a dry run took 1.0 s with 7,000 such columns and 2.2 s with 70,000, where it had taken 27 s |
 | Each home lookup reads every restriction | True. The scan takes turns with others and [delays no cancel](bug-searches-delay-cancel.md), so what remains is speed |
