@@ -29,5 +29,17 @@ The column "Fix" includes the other controller fixes of the same release. In the
 **Test.** `TargetHoldTest.addsNothingAfterADecreaseHasReachedItsTarget`, with 100 to 20,000 devices and decreases of 10% to 95%.
 
 **A cost that was found later.** On `field` with 1M devices and seed 3, a decrease by 90% in minute 5 dips to 87.5%, 20 minutes later; 0.2.0's figure was at least 97%. Without the limit on the fall where
-the response delay exceeds 30 s, that run dips to 97.6%, and one by 95% in minute 10 is unchanged. This was not adopted: by reading, constant loads behind slow meters would have their step
-extrapolated again, and that was not measured.
+the response delay exceeds 30 s, that run dips to 97.6%, and one by 95% in minute 10 is unchanged. This was not adopted; see below.
+
+A trace shows the cause. The released thermostats pass from shedding to rebounding, so both terms of the limit are near 0 just as the shed reaches the target: it allows a fall of 4.3 MW, against a trend of 9.0 MW.
+Two remedies were measured, also on 20,000 devices whose meters all refresh every 120 s, with seeds 61 and 62:
+
+| No limit at a delay over 30 s, once released devices | `field`, 1M | `constant` with those meters | `steady` with those meters |
+|---|---|---|---|
+| Rebound or go on shedding | Not run | 3 minutes after a decrease by 90%, 250% instead of 116%: this bug again | Not run |
+| Rebound by 5 standard errors | Dips to 97.6% | Unchanged | The renewed peak is up to 36 points higher |
+
+The second is the one to continue with. It needs a field in the controller's state and a run of the whole table, and is not adopted.
+
+**Also open.** Without either remedy, `steady` with those meters rebounds before any report shows it. A decrease by 75% in minute 10 dips to -4% and 21% of the new target, and then rises to over 200%.
+One by 90% dips to -172% and -141%, and rises to about 450%. Neither this nor the dip to 87.5% has a test; eight runs with 50,000 devices did not show the latter.

@@ -12,7 +12,17 @@ The first two seeds are of commits just before and after 9eab7620, and pass with
 sequence; we did not search those. Earlier searches found `reenrollment-during-removal` at seed 1 and `medical-list-after-removal` at seed 1,021.
 
 A later search in the ordinary workload, from seed 1, found `late-amend-revives-event` at seed 24, `reenrollment-during-removal` at 70, `import-into-exempt-home` at 106 and `moved-device-gives-up-its-nodes` at 164.
-Each seed passes without its patch. 83 seeds did not find `medical-list-after-removal`. A trial sequence that removes a fresh list at a region and imports it again found it at seed 10, and is not in the workload.
+Each seed passes without its patch. 83 seeds did not find `medical-list-after-removal`.
+
+The workload now removes half of the fresh medical lists at a region, and imports them again. On 091f13dc with that workload, searches from seed 1 found all five, each at a seed that passes without the patch:
+
+| Patch | Seed | Violation |
+|---|---|---|
+| `medical-list-after-removal` | 1 | P6: a device lacks an acknowledged exemption |
+| `late-amend-revives-event` | 17 | P5: an event is extended after its end |
+| `reenrollment-during-removal` | 24 | The former region has no redirect |
+| `import-into-exempt-home` | 64 | P6: a curtailment in an exempt home |
+| `moved-device-gives-up-its-nodes` | 332 | P4: an online device gets no cancel for 60 s |
 
 **What failed.** A power cut across the event's end found nothing in 91 seeds, with amends of random events. The timed import found nothing in 100 seeds before the model's
 fix. Link outages of 45 s and 95 s found nothing in 4 and 5 occurrences: the reverted agent gives up its nodes only after more failures.

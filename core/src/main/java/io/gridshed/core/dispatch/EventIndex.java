@@ -86,6 +86,7 @@ final class EventIndex {
         indexedBeginMillis = beginMillis;
         indexedCohorts = cohorts;
         indexedEndRevisionCount = schedule.endRevisions().size();
+        var commandTimes = new CommandTimes(event);
         var started = new RoaringBitmap();
         for (; indexedChangeCount < event.changes().size(); indexedChangeCount++) {
             AssignmentChange change = event.changes().get(indexedChangeCount);
@@ -102,8 +103,9 @@ final class EventIndex {
             });
             RoaringBitmap.and(change.releasedDevices(), strata.getCandidates()).forEach((int deviceIndex) -> {
                 int slot = getSlot(deviceIndex);
-                if (change.timeMillis()
-                        < event.changes().get(lastChangeIndexes[slot]).notBeforeMillis()) {
+                AssignmentChange addition = event.changes().get(lastChangeIndexes[slot]);
+                if (change.timeMillis() < addition.notBeforeMillis()
+                        && change.timeMillis() < commandTimes.getBeginMillis(addition)) {
                     // The device had not begun, so its next addition is its first start.
                     startCounts[slot] = 0;
                 }

@@ -155,7 +155,10 @@ public final class RoundPlanner {
                 .setDefaultActions(settings.createDefaultActions())
                 .setControllerState(control.getControllerState())
                 .setMeasurement(control.getMeasurement());
-        if (!hasSelection && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {
+        // A selection that precedes this time by more than the appliances' lead has been postponed.
+        boolean isPostponed =
+                RoundSchedule.getSelectionMillis(spec) - inputs.learnedState().getLeadMillis() > nowMillis;
+        if ((!hasSelection || isPostponed) && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {
             // The center moves shares by this capacity, so it must be that of the start too.
             double capacityWatts = quoteCapacity(spec, nowMillis).getCapacityWatts();
             round.getMeasurementBuilder()

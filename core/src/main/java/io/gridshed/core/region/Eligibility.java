@@ -134,7 +134,7 @@ final class Eligibility {
     private boolean isObtainableFrom(RegionEvent holder, int deviceIndex, boolean hasHigherPriority) {
         long endMillis = getHeldUntilMillis(data, deviceIndex);
         long restMillis = getProgram(deviceIndex).getMinRestMillis();
-        if (restMillis == 0 || endMillis + restMillis <= timeMillis) {
+        if (restMillis == 0 || getReturnMillis(holder, deviceIndex, endMillis) + restMillis <= timeMillis) {
             boolean isRestoring =
                     !holder.isRunning() || timeMillis >= holder.getSpec().getEndMillis();
             return hasHigherPriority
@@ -155,6 +155,15 @@ final class Eligibility {
         long sendMillis =
                 Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);
         return hasHigherPriority && sendMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis() < endMillis;
+    }
+
+    /** Returns when an online device returns. A revision that moves {@code endMillis} into the past acts only when it is applied. */
+    private long getReturnMillis(RegionEvent holder, int deviceIndex, long endMillis) {
+        long latestMillis = Math.min(
+                holder.revisions().getLast().timeMillis(), getLimitEndMillis(data.shadows.getShadow(deviceIndex)));
+        return endMillis >= latestMillis
+                ? endMillis
+                : Math.clamp(new CommandTimes(holder).getRestoreMillis(deviceIndex), endMillis, latestMillis);
     }
 
     /**
@@ -205,6 +214,11 @@ final class Eligibility {
                 && program.getSeasonStartMillis() <= timeMillis;
     }
 
+    private boolean isCurtailed(int deviceIndex) {
+        return data.shadows.getShadow(deviceIndex).getNotBeforeMillis() <= timeMillis
+                && timeMillis < getHeldUntilMillis(data, deviceIndex);
+    }
+
     private boolean isWithinProgramLimits(int deviceIndex) {
         Program program = getProgram(deviceIndex);
         boolean isSeasonLimitReached = program.getMaxEventsPerSeason() > 0
@@ -218,6 +232,8 @@ final class Eligibility {
                         || !data.shadows.getShadow(deviceIndex).getEventId().equals(eventId));
         return !isSeasonLimitReached
                 && (!isResting
+                        // Its event has added it again since the release, so isObtainableFrom decides.
+                        || (rules == Rules.HANDOVER && isCurtailed(deviceIndex))
                         || continuedEvents
                                 .eventIds()
                                 .contains(data.shadows.getShadow(deviceIndex).getEventId()));

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -71,9 +72,13 @@ final class EnrollmentApplier {
                 }
             }
         }
+        RoaringBitmap releasedIntoProgram = Bitmaps.filterBitmap(
+                RoaringBitmap.or(joinedByProgram.values().iterator()),
+                deviceIndex -> Eligibility.isAssigned(data.shadows.getShadow(deviceIndex)));
         // Curtailments are derived from the columns, so the release must be visible before they change.
         data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
         updates.forEach(recordWriter::setRecord);
+        RestPeriods.awaitConfirmations(data.devices, data.programs.filterDevicesWithRest(releasedIntoProgram));
         joinedByProgram.forEach(data.programs::recountMembers);
         int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);

@@ -4,6 +4,7 @@ import static io.gridshed.core.dispatch.PlannerFixture.RATED_WATTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
@@ -11,7 +12,9 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Runs the planner on constant loads that obey at once, so that a count of devices is a shed. */
@@ -388,6 +392,126 @@ class TargetHoldTest {
         runRounds(1, 200);
 
         assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(50);
+    }
+
+    @Test
+    void takesDevicesThatALowerPriorityHasReleasedAndAddedAgainUnderAProgramWithARest() {
+        putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS));
+        enrollDevices(100);
+        region.dispatchEvent(region.createSpec("E1", 50, 10));
+        RoaringBitmap devices = region.getEvent("E1").assignedDevices();
+        changeAssignment(new RoaringBitmap(), devices);
+        changeAssignment(devices, new RoaringBitmap());
+
+        assertThat(region.dispatchEvent(region.createSpec("E2", 80, 100))).isGreaterThanOrEqualTo(80);
+    }
+
+    @Test
+    void countsAStartThatEndedBeforeTheOriginalStartOfAnAdvancedEvent() {
+        enrollDevices(100);
+        EventSpec.Builder spec = region.createSpec("E1", 50, 50).setStartMillis(region.nowMillis + 290_000);
+        region.dispatchEvent(spec);
+        RoaringBitmap devices = region.getEvent("E1").assignedDevices();
+        assertThat(devices).isNotEmpty().noneMatch(region::isCurtailed);
+        region.deliverSpec(spec.setRevision(2).setStartMillis(region.nowMillis));
+        changeAssignment(new RoaringBitmap(), devices);
+        for (int startCount = 1; startCount < 3; startCount++) {
+            changeAssignment(devices, new RoaringBitmap());
+            changeAssignment(new RoaringBitmap(), devices);
+        }
+
+        runRounds(120, 100);
+
+        assertThat(devices).noneMatch(region::isCurtailed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A preview omits the rotation in the second half of the event's last 5 minutes",
+            withExceptions = AssertionError.class)
+    void holdsThePreviewedCapacityOfAnEventAsLongAsTheDurationLimit() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(900_000));
+        enrollChargers();
+
+        assertPreviewHolds(region.createSpec("E1", 1, 50)
+                .setEndMillis(region.nowMillis + 900_000)
+                .setRestoreWindowMillis(120_000));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A preview gives a displaced device its whole duration limit, although it inherits the remainder",
+            withExceptions = AssertionError.class)
+    void holdsThePreviewedCapacityOfAnEmergencyThatInheritsDurationLimits() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(1_800_000));
+        enrollChargers();
+        region.dispatchEvent(region.createSpec("E1", 45, 50).setEndMillis(region.nowMillis + 1_600_000));
+        runRounds(110, 100);
+
+        assertPreviewHolds(region.createSpec("E2", 1, 95).setEndMillis(region.nowMillis + 1_300_000));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Devices whose rotation falls after the event's end all return at their duration limit",
+            withExceptions = AssertionError.class)
+    void spreadsTheReturnsAtADurationLimitInsideTheRestoreWindow() {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(1_000_000));
+        enrollChargers();
+        long limitEndMillis = region.nowMillis + 1_000_000;
+        region.dispatchEvent(region.createSpec("E1", 45, 50)
+                .setEndMillis(region.nowMillis + 800_000)
+                .setRestoreWindowMillis(500_000));
+        runRounds(80, 100);
+
+        assertThat(region.getEvent("E1").assignedDevices())
+                .filteredOn(
+                        deviceIndex -> region.state.getShadows().getCurtailmentEndMillis(deviceIndex) == limitEndMillis)
+                .hasSizeLessThan(12);
+    }
+
+    @Test
+    void showsNoShortfallFromTodaysEventForAnEventThatWasPostponedAfterItsSelection() {
+        enrollChargers();
+        EventSpec.Builder spec = region.createSpec("E1", 40, 50).setStartMillis(region.nowMillis + 200_000);
+        region.dispatchEvent(spec);
+        region.dispatchEvent(spec.setRevision(2)
+                .setStartMillis(region.nowMillis + DAY_MILLIS)
+                .setEndMillis(region.nowMillis + DAY_MILLIS + 3_600_000));
+        runRounds(2, 100);
+        region.commitWaivers();
+        region.dispatchEvent(region.createSpec("E2", 45, 50));
+        runRounds(2, 100);
+
+        region.dispatchEvent(spec.setRevision(3).setTargetWatts(42L * RATED_WATTS));
+
+        assertThat(getLastMeasurement("E1").getShortfallWatts()).isZero();
+    }
+
+    /** Applies a round of E1 with these changes, one round interval later, in a fleet of 100 devices. */
+    private void changeAssignment(RoaringBitmap added, RoaringBitmap released) {
+        region.advanceRound(100);
+        region.applyRound(region.planRound("E1").toBuilder()
+                .setAddedDevices(Bitmaps.encodeBitmap(added))
+                .setReleasedDevices(Bitmaps.encodeBitmap(released))
+                .build());
+    }
+
+    /** Enrolls 100 devices of a type whose expected shed does not decay. */
+    private void enrollChargers() {
+        region.enrollDevices(
+                100, (device, _) -> device.setProgram("summer").setDeviceType(DeviceType.EV_CHARGER.ordinal()));
+        region.advanceRound(100);
+    }
+
+    /** Runs {@code spec} at 90% of its previewed capacity, of which 85% must be curtailed in every round. */
+    private void assertPreviewHolds(EventSpec.Builder spec) {
+        long targetCount = (long) (0.9 * region.quoteCapacity(spec).getSustainedCapacityWatts() / RATED_WATTS);
+        region.dispatchEvent(spec.setTargetWatts(targetCount * RATED_WATTS));
+        int roundCount = (int) ((spec.getEndMillis() - region.nowMillis)
+                / DispatchSettings.DEFAULT.roundInterval().toMillis());
+
+        assertThat(Collections.min(runRounds(roundCount - 1, 100))).isGreaterThanOrEqualTo((int) (0.85 * targetCount));
     }
 
     /** Returns this region's new share of E1 beside one other region. The arguments are device counts. */

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.Action;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -135,6 +137,59 @@ class OfflineUsageTest {
         north.confirmReleases(0);
 
         assertThat(north.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
+    }
+
+    @Test
+    void countsTheRestOfADeviceThatAnImportReleasesIntoItsProgramFromTheConfirmation() {
+        north.enrollDevices(
+                List.of(RegionFixture.createDevice(0).setProgram("pilot").build()));
+        north.startEvent("E1", 0);
+        north.enrollDevices(List.of(RegionFixture.createDevice(0).build()));
+        north.advanceBy(Duration.ofMinutes(5));
+        north.confirmReleases(0);
+
+        assertThat(findEligibleDevices(north, REST_MILLIS + 5 * MINUTE_MILLIS - 1))
+                .containsExactly(1, 2);
+        assertThat(findEligibleDevices(north, REST_MILLIS + 5 * MINUTE_MILLIS)).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void countsTheRestFromTheCancelThatShortensARamp() {
+        RegionFixture region = RegionFixture.createRegion(1, 100);
+        region.applyChange(change ->
+                change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(45_000)));
+        region.startEvent("E1", region.streamDeviceIndexes().toArray());
+        region.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(420_000));
+        EventSpec emergency = createSpec("E2", 1).setPriority(95).build();
+        List<Integer> restedDevices = region.streamDeviceIndexes()
+                .filter(deviceIndex -> DeviceOffsets.getRestoreMillis("E1", deviceIndex, START_MILLIS, 420_000)
+                        <= START_MILLIS + 84_000)
+                .boxed()
+                .toList();
+        region.advanceTo(START_MILLIS + 100_000);
+        region.deliverEvent(createSpec("E1", 3).setIsCancelled(true).setCancelRampMillis(30_000));
+        region.advanceTo(START_MILLIS + 129_000);
+
+        assertThat(region.state.findEligibleDevices(emergency, region.nowMillis))
+                .isNotEmpty()
+                .containsExactlyElementsOf(restedDevices);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The rest counts from the amended end, although an offline device has missed that amend",
+            withExceptions = AssertionError.class)
+    void takesNoDeviceAfterAnEarlierEndThatItMayHaveMissed() {
+        north.applyChange(change ->
+                change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(1000)));
+        north.startEvent("E1", 0, 1, 2);
+        north.deliverEvent(createSpec("E1", 2)
+                .setEndMillis(START_MILLIS + MINUTE_MILLIS)
+                .setRestoreWindowMillis(4 * MINUTE_MILLIS));
+        north.advanceTo(START_MILLIS + 5 * MINUTE_MILLIS - 1);
+        north.deliverEvent(createSpec("emergency", 1).setPriority(95));
+
+        assertThat(north.addDevices("emergency", 0, 1, 2).getAddedCount()).isZero();
     }
 
     private static void putProgram(RegionFixture region, long seasonStartMillis) {

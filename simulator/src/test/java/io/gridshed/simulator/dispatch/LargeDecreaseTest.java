@@ -30,6 +30,26 @@ class LargeDecreaseTest {
 
     @Test
     @ExpectedToFail(
+            value = "Where the sampling error exceeds 5% of the new target, the shed rises again to over 110% of it",
+            withExceptions = AssertionError.class)
+    void staysBelowElevenTenthsOfNewTargetDespiteSamplingError() {
+        var run = DecreaseStudy.runDecrease("constant", 1000, 53, 95, 10);
+
+        assertThat(DecreaseStudy.findRenewedPeak(run.shedRatios())).isLessThan(1.1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a decrease by 98%, the shed dips under 90% of the new target",
+            withExceptions = AssertionError.class)
+    void staysAboveNineTenthsOfNewTargetDespiteSamplingError() {
+        var run = DecreaseStudy.runDecrease("field", 20_000, 2, 98, 10);
+
+        assertThat(Arrays.stream(run.shedRatios()).min().orElseThrow()).isGreaterThan(0.9);
+    }
+
+    @Test
+    @ExpectedToFail(
             value =
                     "On appliances that rebound, the shed is a multiple of the new target 6 minutes after a decrease by 90%",
             withExceptions = AssertionError.class)
