@@ -29,8 +29,10 @@ class InjectedBugTest {
     /** Returns the seed that last found {@code bug}. An outdated one only lengthens the search; copy the printed one. */
     private static int getFirstSeed(InjectedBug bug) {
         return switch (bug) {
-            case RELEASE_TOKEN_FOR_CURTAILMENT, NO_REVISION_CHECK_ON_ROUNDS -> 1;
-            case EXPIRY_BY_WALL_CLOCK, NO_DEDUPLICATION_OF_READINGS -> 2;
+            case RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
+            case EXPIRY_BY_WALL_CLOCK -> 2;
+            case NO_DEDUPLICATION_OF_READINGS -> 2;
+            case NO_REVISION_CHECK_ON_ROUNDS -> 5;
             case ROUNDS_IGNORE_EXEMPTIONS -> 5;
             case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 11;
             case ROUNDS_IGNORE_SCOPE -> 14;
