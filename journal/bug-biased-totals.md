@@ -17,6 +17,9 @@ seeds from 100001 once. Readings are of 300 s. A figure after ± is a standard e
 
 The 91% of `after_rest` did not recur on these seeds, with a smaller fleet.
 
+We ran every row again at 091f13dc, on seeds from 700001; [the manual](../docs/verification-methods.md#against-the-simulators-truth) has those figures. No bias moved by more than two standard errors of the difference.
+The largest changes are those of `missing_peaks`, to +7.5 ± 0.7, and of both arms, to -17.1 ± 0.7. The intervals of the biased cases covered the truth in 95-100% of the runs, and the others in 92.5-96.5%.
+
 ## Beside a narrower event: removed at its cause
 
 The narrow event changes the share of its homes in one arm. `ScopeStrata` divides each stratum at the scope, so each part meets its own controls. It divides by scope and not by the narrow event's
@@ -40,4 +43,4 @@ Devices without two controls added nothing to the variance; now they do, which c
 One reading cannot show how two events' effects divide. Using it in both results would be unbiased for the second event, but a reading would count twice, and a home's sum would no longer be its shed.
 The rows are flagged `shared_intervals`, and every interval covered the truth. The feeder's event above has such rows too.
 
-**Tests.** `EventAccuracyTest.verifiesAnEventBesideOneForAFeederOfLargerHomes` and `coversTheTruthIfTheHighestReadingsAreMissing`. `verifiesTheSecondOfTwoConsecutiveEventsWithinThreePercent` is expected to fail.
+**Tests.** `EventAccuracyTest.verifiesAnEventBesideOneForAFeederOfLargerHomes` and `coversTheTruthIfTheHighestReadingsAreMissing`. `verifiesTheSecondOfTwoConsecutiveEventsWithinThreePercent` and the two tests after it are expected to fail.

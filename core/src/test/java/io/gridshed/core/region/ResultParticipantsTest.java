@@ -137,6 +137,17 @@ class ResultParticipantsTest {
         assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A source cedes the interval of a move in a ramp, also if no region takes it over",
+            withExceptions = AssertionError.class)
+    void reportsTheRampOutInTheIntervalOfAMove() {
+        startEvent(createTimedSpec("A", 0, 4).setRestoreWindowMillis(300_000));
+        releaseFromSource(region, toMillis(4) + 1);
+
+        assertThat(getParticipant("A").excludedIntervals()).noneMatch(range -> range.countIntervalsWithin(4, 5) > 0);
+    }
+
     /** The region in between may have paid for minute 4, so a reading of it here must not count. */
     @Test
     void creditsNoCededIntervalAfterTheDeviceHasReturned() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
@@ -194,8 +195,38 @@ class ReadingForwardingTest {
         assertThat(south.correctReadingAsNamedOwner(3)).isOne();
     }
 
+    /** The device stays offline, and obeys north. */
+    @Test
+    @ExpectedToFail(value = "The lost entries may have selected the device", withExceptions = AssertionError.class)
+    void forwardsReadingsWithoutStatusAfterALogGap() {
+        moveCurtailedDevice(toMillis(2));
+        recordLogGapInSouth(EarlierResults.getDefaultInstance());
+        south.uploadChunk(ALL_READINGS);
+        south.deliverTo(north);
+
+        assertThat(north.readValues()).contains(3);
+    }
+
+    /** The lost result has no row of the device, which stays offline and obeys north. */
+    @Test
+    @ExpectedToFail(
+            value = "The center does not know the devices of a lost result",
+            withExceptions = AssertionError.class)
+    void forwardsACurtailedReadingThatALostResultDidNotCredit() {
+        uploadCurtailedReadingsAfterLostResult();
+
+        assertThat(north.readValues()).contains(3, 4);
+    }
+
     @Test
     void forwardsNoCurtailedReadingThatALostResultCovers() {
+        uploadCurtailedReadingsAfterLostResult();
+
+        assertThat(north.readValues()).containsExactly(0, 1, 2);
+        assertThat(south.readValues()).containsExactly(3, 4, 5, 6, 7);
+    }
+
+    private void uploadCurtailedReadingsAfterLostResult() {
         moveCurtailedDevice(toMillis(2));
         TimePeriod period = TimePeriod.newBuilder()
                 .setStartMillis(toMillis(3))
@@ -205,9 +236,6 @@ class ReadingForwardingTest {
                 EarlierResults.newBuilder().putListedPeriods("E1", period).build());
         south.uploadChunk(createCurtailedChunk(5));
         south.deliverTo(north);
-
-        assertThat(north.readValues()).containsExactly(0, 1, 2);
-        assertThat(south.readValues()).containsExactly(3, 4, 5, 6, 7);
     }
 
     /** The source's event has the device in its restore window, or in its ramp-in, throughout interval 2. */
@@ -394,14 +422,32 @@ class ReadingForwardingTest {
     /** The backup lacks the cancel that let the lost cell cede the interval, so a copy would be paid twice. */
     @Test
     void forwardsNoIntervalThatAnEventOfARestoredSourceClaims() throws IOException {
-        var restored = new Cell("north");
-        restored.enrollDevice(DEVICE_ID);
-        restored.selectDevice(toMillis(1));
-        releaseDevice(restored, south, toMillis(5));
+        Cell restored = restoreNorthWithRunningEvent();
         uploadAfterLostMove(restored);
 
         assertThat(restored.readValues()).containsExactly(0, 1, 2);
         assertThat(south.readValues()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The claim of a release is lost with the source's log",
+            withExceptions = AssertionError.class)
+    void cedesAnIntervalThatWasTakenOverAlthoughARestoredEventCoversIt() throws IOException {
+        Cell restored = restoreNorthWithRunningEvent();
+        uploadAfterLostMove(restored);
+
+        assertThat(MovedReadings.isCeded(
+                        restored.getState().getRegistry(), restored.getDeviceIndex(), toMillis(2), toMillis(3)))
+                .isTrue();
+    }
+
+    private Cell restoreNorthWithRunningEvent() throws IOException {
+        var restored = new Cell("north");
+        restored.enrollDevice(DEVICE_ID);
+        restored.selectDevice(toMillis(1));
+        releaseDevice(restored, south, toMillis(5));
+        return restored;
     }
 
     /** South takes over interval 2 from north, whose {@code replacement} then gets that reading. */

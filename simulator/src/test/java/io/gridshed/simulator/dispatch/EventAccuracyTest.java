@@ -58,4 +58,24 @@ class EventAccuracyTest {
 
         assertThat(study.runTrials(2).getLast().computeRelativeErrors().mean()).isCloseTo(0, within(0.03));
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "Readings that are not missing at random bias the total by about -17%",
+            withExceptions = AssertionError.class)
+    void verifiesAnEventWithinFivePercentIfTheHighestReadingsAreMissing() {
+        var study = new EventAccuracyStudy(Timeline.MISSING_PEAKS_IN_BOTH_ARMS, LoopFleet.PHYSICAL, 2000, 300);
+
+        assertThat(study.runTrials(6).getFirst().computeRelativeErrors().mean()).isCloseTo(0, within(0.05));
+    }
+
+    /** The mean of 1,000 trials has a standard error of 1.4%. */
+    @Test
+    @ExpectedToFail(value = "The total of 100 devices is biased by about -6%", withExceptions = AssertionError.class)
+    void verifiesASmallFleetWithinThreePercentOnAverage() {
+        var study = new EventAccuracyStudy(Timeline.SINGLE, LoopFleet.PHYSICAL, 100, 300);
+
+        assertThat(study.runTrials(1000).getFirst().computeRelativeErrors().mean())
+                .isCloseTo(0, within(0.03));
+    }
 }
