@@ -123,10 +123,28 @@ def record_final_result(workload: Workload, event_id: str) -> None:
         cluster.record_entry("final", name="evidence", event_id=event_id, manifest=manifest, pages=pages)
 
 
+def find_moved_reading(workload: Workload, node_id: str, body: str, owner: str) -> Json | None:
+    """Returns the report of a region other than owner to which the one reading of body belongs, if that region stores it."""
+    for region in workload.cluster.regions:
+        if region == owner:
+            continue
+        query = f"dry_run=true&region={region}"
+        report = workload.cluster.send_request("POST", f"/v1/readings?{query}", body, node_id=node_id, is_recorded=False)
+        if report.get("repeated_count") or report.get("conflict_count"):
+            return {**report, "region": region}
+        # After the device has left, a region accepts a correction only of a reading that was forwarded to it.
+        if "did not own" in report.get("detail", ""):
+            path = f"/v1/reading-corrections?reason=check&{query}"
+            report = workload.cluster.send_request("POST", path, body, node_id=node_id, is_recorded=False)
+            if report.get("outcome") == "acknowledged":
+                return {**report, "region": region, "counted_count": 0, "forwarded_count": 1}
+    return None
+
+
 def compare_readings(
     workload: Workload, node_id: str, device_id: str, readings: list[tuple[int, int]], region: str
 ) -> list[Json]:
-    """Returns the reports of dry-run imports that cover readings. It splits them where the owner changes."""
+    """Returns the reports of dry-run imports that cover readings. It splits them where the owner changes, or lacks one."""
     body = "device_id,interval_start,interval_seconds,energy_wh\n" + "".join(
         f"{device_id},{format_time(start)},10,{value}\n" for start, value in readings
     )
@@ -134,7 +152,13 @@ def compare_readings(
         "POST", f"/v1/readings?dry_run=true&region={region}", body, node_id=node_id, is_recorded=False
     )
     if not (match := re.search(r"line (\d+): region \S+ did not own", report.get("detail", ""))):
-        return [{**report, "region": region, "first_start": readings[0][0]}]
+        if report.get("counted_count") and len(readings) > 1:
+            return [
+                report for reading in readings for report in compare_readings(workload, node_id, device_id, [reading], region)
+            ]
+        if report.get("counted_count"):
+            report = find_moved_reading(workload, node_id, body, region) or report
+        return [{"region": region, **report, "first_start": readings[0][0]}]
     if owned_count := int(match[1]) - 2:
         return [
             report

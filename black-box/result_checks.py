@@ -115,7 +115,9 @@ def check_readings(history: History) -> None:
         history.check_case("A valid message is not rejected", False, entry)
     for entry in history.finals["readings"]:
         reports = [report for report in entry["value"].values() if report["http_status"] == 200]
-        stored_count = sum(report["repeated_count"] + report["conflict_count"] for report in reports)
+        stored_count = sum(
+            report["repeated_count"] + report["conflict_count"] + report.get("forwarded_count", 0) for report in reports
+        )
         details = (
             entry["device_id"],
             entry["acknowledged_count"],

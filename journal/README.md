@@ -150,6 +150,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A changed season start erased counts, or reset none](bug-season-start-and-counts.md)
 - [A command that arrives late can break a rest or a season's count (open)](bug-late-command-exceeds-limit.md)
 - [A copy of a sync diverted a device's pushes](bug-copied-sync-diverts-pushes.md)
+- [A correction had no effect after its device had moved back](bug-correction-after-move-back.md)
 - [A correction in a moved device's new region left the paid value unchanged](bug-correction-misses-former-region.md)
 - [A correction was reported as refused, and applied](bug-correction-refused-but-applied.md)
 - [A crash between two steps of the upgrade stopped a site's other nodes](bug-crash-during-upgrade-stops-site.md)
@@ -184,6 +185,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A long forwarding backlog discarded the whole backup](bug-backup-discarded-after-forwarding.md)
 - [A medical list failed at a region's URL](bug-medical-list-at-region-url.md)
 - [A medical list was added twice after a restore of the center](bug-medical-list-duplicated-after-restore.md)
+- [A medical list's end with dots was always read with the day first](bug-dotted-end-read-day-first.md)
 - [A medical mark in the value of an ordinary column was ignored](bug-medical-mark-in-value.md)
 - [A moved device gives up its region's nodes](bug-moved-device-gives-up-its-nodes.md)
 - [A moved device's events could not be counted again](bug-moved-device-season-recount.md)
@@ -205,6 +207,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A refused snapshot chunk restored a deposed leader's membership](bug-membership-from-refused-chunk.md)
 - [A region whose homes were offline kept its share, without a shortfall](bug-offline-region-keeps-share.md)
 - [A region's `cancel-all` between two runs did not stop the later ones](bug-openadr-regional-cancel-all-between-runs.md)
+- [A region's list of exemptions filled its heap](bug-exemption-list-fills-heap.md)
 - [A region's refusal was not final for its key](bug-regional-refusal-not-final.md)
 - [A regional cancel of a replaced event answered 422, although it took effect](bug-regional-cancel-of-replaced-event.md)
 - [A removed device came back under a retired device secret](bug-reenrolled-device-keeps-old-secret.md)
@@ -224,10 +227,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A restore of the center took back an amend that a lost cell had applied](bug-restore-reverts-amend-of-lost-cell.md)
 - [A restore of the center with a region restarted an event that the region had cancelled](bug-joint-restore-restarts-cancelled-event.md)
 - [A restored center changed an acknowledged target](bug-restored-center-changes-target.md)
+- [A restored center left a period in which no region owned a device's readings](bug-period-without-owner-after-restore.md)
 - [A restored center listed an exemption that its region lacked](bug-restored-center-lists-removed-exemption.md)
 - [A restored center took an event from a region that had ignored its amend](bug-restore-takes-ignored-revision.md)
 - [A restored log could be merged with the lost one](bug-restored-log-copied-over-old.md)
 - [A restored or empty cell accepts revoked tokens](bug-restored-cell-accepts-revoked-tokens.md)
+- [A restored or rebuilt region forgot that it had ceded the interval of a move](bug-restored-source-forgets-cession.md)
 - [A result request waited minutes for a failed region, and then reported success](bug-result-request-hides-failed-region.md)
 - [A reused idempotency key ran another result request, import or correction](bug-reused-key-of-result-requests.md)
 - [A revoked or expired token finishes a request that it had begun](bug-revoked-token-finishes-open-request.md)
@@ -241,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A small event took a new device every 20 seconds](bug-small-event-cycles-devices.md)
 - [A sole voter discarded acknowledged entries behind a zeroed sector](bug-zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](bug-identifier-cut-to-15-digits.md)
+- [A statement books no correction once the rows of a settled version are lost (open)](bug-settled-rows-lost.md)
 - [A statement omitted an event of its period](bug-statement-omits-event.md)
 - [A sum of regions lost most of the error of their missing readings](bug-sum-shrinks-missing-error.md)
 - [A suspension stopped the send window and region time](bug-suspension-stops-send-window.md)
@@ -264,6 +270,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An amend that repeated the start needed a confirmation](bug-amend-repeats-start.md)
 - [An amendment of the present step to zero returned all load at once](bug-openadr-zero-skips-restore-window.md)
 - [An earlier end that had already passed was not pushed](bug-late-earlier-end-not-pushed.md)
+- [An earlier removal in a region erased a pending medical list](bug-pending-medical-list-erased.md)
 - [An earlier removal in a region erased an acknowledged medical list](bug-medical-list-erased-by-earlier-removal.md)
 - [An election during a replacement gave two leaders](bug-election-during-membership-change.md)
 - [An emergency at the end of an event could not use that event's devices](bug-handover-at-end-under-rest.md)
@@ -281,6 +288,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An event that ended before the duration limit lost its shed to the rotation](bug-rotation-within-duration-limit.md)
 - [An event was listed as finished while offline devices were curtailed](bug-finished-event-still-curtails.md)
 - [An event was refused over a field that has no effect](bug-openadr-unused-field.md)
+- [An event's status omitted the leases of a lost cell](bug-release-count-omits-lost-leases.md)
 - [An exemption missed a second enrolled spelling of its home](bug-exemption-misses-enrolled-spelling.md)
 - [An exemption waited behind earlier imports and opt-outs](bug-exemption-waits-behind-backlog.md)
 - [An export to a full disk exited with 0](bug-export-to-full-disk.md)
@@ -291,6 +299,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An import moved an event's payment to another home](bug-import-moves-payment.md)
 - [An import reported a conflicting row as counted](bug-import-counts-conflicting-row.md)
 - [An import waited an hour for a node that had stopped](bug-import-hangs-on-silent-node.md)
+- [An imported row of several intervals is split wrongly, or refused, near a move (open)](bug-split-row-near-a-move.md)
 - [An offline device's rest began before its curtailment had ended](bug-rest-counts-from-missed-release.md)
 - [An offline device's shed was paid to nobody after another event took it over](bug-displaced-offline-device-unpaid.md)
 - [An old waiver cancelled another region's charge](bug-stale-waiver-cancels-charge.md)
@@ -314,6 +323,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [False statements about exemptions, homes and results](bug-console-false-records.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](bug-home-column-under-another-name.md)
 - [Imports and corrections missed the region that an offline device obeyed](bug-files-miss-forwarded-readings.md)
+- [Imports do not bind their idempotency key (open)](bug-import-ignores-idempotency-key.md)
 - [Interrupted snapshot transfers left partial copies](bug-partial-snapshot-copies.md)
 - [Keys, lost input and labels in the console](bug-console-keys-and-lost-input.md)
 - [Large OpenADR events delayed a cancel](bug-openadr-documents-delay-cancel.md)
@@ -323,6 +333,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Moved devices dropped their readings behind a full outbox](bug-full-outbox-drops-readings.md)
 - [No cancel reached a region that only the center's leader could not reach](bug-center-leader-without-route.md)
 - [No event credited the interval of a move in which the new region curtailed](bug-interval-of-move-unpaid.md)
+- [No event reports the ramp in the interval of a move or a removal](bug-ramp-of-move-unreported.md)
 - [No metric counted the hello of an unknown device](bug-unknown-hello-not-counted.md)
 - [No report counted the water heaters that a curtailment left too cold](bug-comfort-crossings-not-counted.md)
 - [Nodes that could not serve reported ready](bug-ready-without-serving.md)
@@ -337,11 +348,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Other spellings of a home dropped its exemption](bug-second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](bug-uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](bug-requests-exhaust-heap.md)
+- [Rare sequences of removals, moves and restores leave a reading unused (open)](bug-rare-seeds-on-ownership.md)
 - [Read barriers over 200 ms stopped all curtailments](bug-slow-barriers-stop-curtailments.md)
 - [Rebalancing drained a region's share](bug-rebalancing-drains-region.md)
 - [Replacements took the shed to 135-142% of its target](bug-replacements-overshoot.md)
 - [Replaying another principal's idempotency key discloses secrets](bug-replay-by-another-principal.md)
 - [Requests for the API description and metrics delayed a cancel](bug-node-routes-delay-cancel.md)
+- [Rests, start counts and capacities were wrong after a second change](bug-rest-and-start-count-after-changes.md)
 - [Result requests hung if only the readings log's leader had no route to the center](bug-readings-leader-without-route.md)
 - [Result rows told the role `settlement` who is exempt](bug-result-rows-name-exemptions.md)
 - [Scenarios dropped promises, and limits were loosened after failures](bug-scenarios-drop-promises.md)
@@ -354,6 +367,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The agent's MQTT backoff delays a cancel](bug-mqtt-backoff-delays-cancel.md)
 - [The audit log omitted devices, and requests for a regional result](bug-audit-log-omits-devices.md)
 - [The audit passed exports with added rows](bug-audit-accepts-added-rows.md)
+- [The black-box test took forwarded readings for lost ones](bug-black-box-misses-forwarded-readings.md)
+- [The capacity guard guessed which held devices a quote omits](bug-openadr-guard-guesses-held-devices.md)
 - [The capacity guard passed a replacement on capacity that it did not have](bug-openadr-guard-counts-other-devices.md)
 - [The capacity guard refused a postponement and a decrease](bug-openadr-guard-refuses-reduction.md)
 - [The capacity guard refused a postponement into the devices' rest](bug-openadr-guard-refuses-postponement-into-rest.md)
@@ -366,6 +381,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The earlier of two overlapping changes of method could settle an event](bug-overlapping-method-changes.md)
 - [The example device misplaced energy after a sleep](bug-example-device-sleep.md)
 - [The example device never uploads a long backlog](bug-example-device-backlog-loop.md)
+- [The interval of a move was unpaid if its reading reached the former region, or after two moves](bug-ceded-reading-stays-at-source.md)
 - [The live interval missed the true shed](bug-live-interval-too-narrow.md)
 - [The manual's `openssl` check rejected manifests after a rotation of the results key](bug-openssl-check-after-key-rotation.md)
 - [The proof of a moved device showed only one of its rows](bug-proof-of-moved-device.md)
@@ -381,6 +397,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [The upgrade from 0.1.0 made a cell's replicas diverge](bug-upgrade-diverges-replicas.md)
 - [Tomorrow's preview omitted the devices that rest today](bug-day-ahead-preview.md)
 - [Two devices on lossy links were sent no cancel for 200 s](bug-no-cancel-on-lossy-link.md)
+- [Two regions stored the interval of a move, though neither credited it](bug-ceded-copy-precedes-adoption.md)
+- [Two stray quotes dropped the rows between them](bug-stray-quotes-join-rows.md)
 - [Uncommitted entries under an installed snapshot were replicated as committed](bug-uncommitted-entries-under-snapshot.md)
 - [Vanished clients and clients without a token lock others out](bug-vanished-clients-hold-permits.md)
 - [What a device shed after it was moved offline was paid to nobody](bug-moved-offline-device-unpaid.md)

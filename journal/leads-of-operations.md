@@ -28,7 +28,7 @@ Independent tests left these observations and suspicions untried, or saw them on
 | A pending postponement is dropped by a restore after the earlier start | Fixed | [Entry](bug-restore-misapplies-pending-event-change.md) |
 | The replay of a region's refused home exemption gets 422 | Fixed | [Entry](bug-refused-home-exemption-replay.md) |
 | The recovery record of a `cancel-all` has the scope of every event | Fixed | Two events with 5,000 feeders each gave 128 kB. It now has only their revisions and shares: `RecoveryRecordsTest.copiesTheDecisionOfACancelAllWithoutTheScopesOfItsEvents`. |
-| A statement reports no missing result for an event that its only region, once restored, ended before its start | Open, by the code; not run | The event's hard end precedes its start, so `no_result` is left out until the region has published a version. That version has the `lost_period`, and the next statement lists it. |
+| A statement reports no missing result for an event that its only region, once restored, ended before its start | Not a wrong payment, by reading | `EventTable.closeShares` dates that end at the restore, so the event had not started, and its window is empty. `no_result` promises a later adjustment, and is left out as for any event that is cancelled before its start. The region still publishes a version, with the `lost_period`, and the next statement lists it. If such an event had run before a postponement, its payment arrives in the same way, without the notice. |
 | Expired certificates, five voters, and going back to 0.1.0 from a backup | Not run | |
 
 ## Limits that no fix can remove

@@ -45,3 +45,8 @@ the two that run would elect a leader without it. The inputs are the same as wit
 
 A deployment has no default size: `cluster init --hosts` makes a voter of each host that it is given. The default of three applies only to a cluster on one machine, which shares its
 disk anyway. The deployment guide's example now has five hosts for the center too. `RestartTest.twoOfThreeVotersServeAfterOneOfThemRestarts` remains an expected failure.
+
+## Random faults on real processes
+
+`fault-tests/random_replication_faults.py` ran at 091f13dc for 30 minutes with three voters, and 30 with five. It found no violation in 252 recoveries of a node, and in
+9,741 cases of exemptions, 24,165 of devices and 8,577 of readings. All replicas ended with the same state.

@@ -24,6 +24,6 @@ Suspicions of independent tests and of earlier fixes, and what became of each.
 | After a postponement by over an hour, devices that had begun stay controls of a concurrent event | [Fixed](bug-postponed-event-spoils-controls.md) |
 | An event of several days has few eligible baseline days | Not a wrong answer: its rows use the controls' mean and are flagged `no_profile`, or `insufficient_history` under day matching |
 | A moved device's history stays in its former region | As above, and a documented limit |
-| MQTT logins and observations under a revoked key on a lagging node | Open, not examined. They store no reading. |
-| The console's proof of a moved device was never viewed | Open |
+| MQTT logins and observations under a revoked key on a lagging node | [Reproduced](bug-revoked-key-on-lagging-node.md). The login is fixed while the node has a majority. The status is a known issue, with expected failures. |
+| The console's proof of a moved device was never viewed | Refuted: in Chromium, on real processes, it showed the rows of both regions, matching hashes and the command line's total |
 | Statements, lagging nodes and removals were only read | The [random payments](../docs/development.md#random-payments) now cover them |

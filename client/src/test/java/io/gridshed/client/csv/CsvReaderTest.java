@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
     private static final List<String> COLUMNS = List.of("device_id", "rated_kw");
@@ -83,6 +84,15 @@ class CsvReaderTest {
             })
     void refusesAQuotedValueThatContainsRows(String text) {
         assertThatThrownBy(() -> readHomeIds(text)).hasMessageContainingAll("line 2", "double quote", "home_id");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An identifier without a digit cannot be told from text",
+            withExceptions = AssertionError.class)
+    void refusesAQuotedValueThatContainsRowsWhoseIdentifiersHaveNoDigit() {
+        assertThatThrownBy(() -> readHomeIds("home_id\treason\nabc\t\"needs oxygen\ndef\tdialysis\nghi\tbed 36\"\n"))
+                .hasMessageContaining("double quote");
     }
 
     @ParameterizedTest
