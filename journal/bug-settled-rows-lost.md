@@ -8,4 +8,4 @@
 
 **No fix was built.** It would have to rebuild each home's settled amount from the files of all earlier statements, and a statement is given only the previous one.
 
-**Test.** `ResultRecoveryTest.adjustsASettledVersionWhoseRowsAreLost` is expected to fail.
+**Test.** None. An attempt in `ResultRecoveryTest` did not reach the statement: its restored region lacked the readings, and refused a newer version.

@@ -15,3 +15,5 @@ The format is the punctuation, a digit, and either the length or the kind of the
 Joined rows still pass if their identifiers have no digit, or if none has the format of the remaining row's identifier. Nothing distinguishes those from text.
 
 **Test.** `CsvReaderTest.refusesAQuotedValueThatContainsRows`, whose five cases failed before, and `readsAQuotedValueWithSeparatorsAndLineBreaks`.
+
+**Not verified.** An independent reader suspects that joined rows also pass if the remaining row has only a home, and they have only devices. `Building type: Medical` may now refuse a device file.

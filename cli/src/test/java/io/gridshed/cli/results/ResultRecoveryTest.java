@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results of a rebuilt or restored region. A backup is a new region that repeats the first steps of the lost one. */
 class ResultRecoveryTest extends OneRegionFixture {
@@ -155,25 +154,6 @@ class ResultRecoveryTest extends OneRegionFixture {
         assertThat(statement.omissions())
                 .extracting(Omission::cause, Omission::shedWh)
                 .containsExactly(tuple(Cause.ROWS_LOST, -100L));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An adjustment needs the rows of the settled version",
-            withExceptions = AssertionError.class)
-    void adjustsASettledVersionWhoseRowsAreLost() throws IOException {
-        publishFirstVersion();
-        ResultVersion settled = publishCorrection(100);
-        createStatement("2026-08-01", "2026-08-15");
-        restoreFirstVersion(settled);
-        publishCorrection(300);
-
-        Statement statement =
-                createStatement("2026-08-15", "2026-08-22", "--previous=" + directory.resolve("2026-08-15"));
-
-        assertThat(statement.adjustmentWh())
-                .as("omissions=%s", statement.omissions())
-                .isEqualTo(-200);
     }
 
     @Test
