@@ -60,6 +60,12 @@ final class AddNodeCommand implements Callable<Integer> {
             description = "The first of its 7 ports (default: the site's lowest that is unused on the host).")
     private @Nullable Integer basePort;
 
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "Its data center, if the site has zones (default: that of --replace).")
+    private @Nullable String zone;
+
     @Option(names = "--non-voter", description = "The node only serves devices.")
     private boolean isNonVoter;
 
@@ -137,6 +143,9 @@ final class AddNodeCommand implements Callable<Integer> {
         return new NodeConfig(
                 nodeId,
                 site,
+                zone == null && replacedNodeId != null
+                        ? config.getNode(replacedNodeId).zone()
+                        : zone,
                 isNonVoter ? NodeConfig.Role.NON_VOTER : NodeConfig.Role.VOTER,
                 host,
                 host.equals(ClusterLayout.LOOPBACK_ADDRESS) ? host : ClusterLayout.WILDCARD_ADDRESS,

@@ -11,6 +11,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.server.cluster.ClusterLayout;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ final class LayoutOptions {
             paramLabel = "N",
             defaultValue = "3",
             showDefaultValue = Visibility.ALWAYS,
-            description = "Voting nodes of each region. Use 5 in production.")
+            description = "Voting nodes of each region. Use 6 in production.")
     private int votersPerRegion;
 
     @Option(
@@ -86,6 +87,13 @@ final class LayoutOptions {
             description = "With --hosts: add a node that only serves devices on each of these hosts.")
     private Map<String, String> nonVoterHostListByRegion = new LinkedHashMap<>();
 
+    @Option(
+            names = "--zones",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The data centers, to which each site's nodes are assigned in turn. Use 3 in production.")
+    private List<String> zones = new ArrayList<>();
+
     /** Baselines match days and hours in the regions' zone, which this machine need not share with other hosts. */
     void checkTimeZoneIsKnown() {
         Checks.checkInput(
@@ -111,11 +119,12 @@ final class LayoutOptions {
                         nonVotersPerRegion == 0, "with --hosts, name non-voters in --non-voter-hosts");
                 Splitter splitter = Splitter.on(',').trimResults().omitEmptyStrings();
                 return layout.createConfigOnHosts(
-                        Maps.transformValues(hostListBySite, splitter::splitToList),
-                        Maps.transformValues(nonVoterHostListByRegion, splitter::splitToList),
-                        basePort);
+                                Maps.transformValues(hostListBySite, splitter::splitToList),
+                                Maps.transformValues(nonVoterHostListByRegion, splitter::splitToList),
+                                basePort)
+                        .withZones(zones);
             }
-            return basePort == 0 ? layout.createConfigOnFreePorts() : layout.createConfig(basePort);
+            return layout.createLocalConfig(basePort).withZones(zones);
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("Invalid cluster: " + e.getMessage(), e);
         }

@@ -3,6 +3,7 @@ package io.gridshed.cli.deployment;
 import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.simulator.fault.ServerStep;
@@ -37,6 +38,13 @@ public final class LocalDeployment implements Deployment {
     /** Creates the cluster in {@code directory} on free ports, and returns when every node is ready. */
     public static LocalDeployment startDeployment(
             Scenario scenario, ClusterDirectory directory, Consumer<String> progressListener) throws IOException {
+        return startDeployment(scenario, directory, /* basePort= */ 0, progressListener);
+    }
+
+    /** @param basePort the first of the cluster's consecutive ports; 0 selects a free range */
+    public static LocalDeployment startDeployment(
+            Scenario scenario, ClusterDirectory directory, int basePort, Consumer<String> progressListener)
+            throws IOException {
         var layout = new ClusterLayout(
                 scenario.getRegions(),
                 ZoneOffset.UTC,
@@ -44,7 +52,7 @@ public final class LocalDeployment implements Deployment {
                 scenario.cluster().nodesPerRegion(),
                 scenario.cluster().nonVotersPerRegion(),
                 scenario.telemetry().intervalSeconds());
-        ClusterConfig config = ScenarioSettings.applySettings(scenario, layout.createConfigOnFreePorts());
+        ClusterConfig config = ScenarioSettings.applySettings(scenario, layout.createLocalConfig(basePort));
         boolean isProxied = needsProxies(scenario);
         if (isProxied) {
             config = ServerNetwork.assignHostNames(config);
@@ -129,12 +137,15 @@ public final class LocalDeployment implements Deployment {
                 || scenario.timeline().stream().anyMatch(step -> step.action() instanceof Step.OnServers);
     }
 
-    private static Duration getRoundTrip(NetworkSettings network, String fromSite, String toSite) {
+    private static Duration getRoundTrip(NetworkSettings network, NodeConfig from, NodeConfig to) {
+        if (from.sharesZoneWith(to)) {
+            return Duration.ZERO;
+        }
         // The center has no entry of its own, so a path between two regions counts as passing through it.
-        double millis = fromSite.equals(toSite)
+        double millis = from.site().equals(to.site())
                 ? network.intraSiteRoundTripMillis()
-                : network.centerRegionRoundTripMillis().getOrDefault(fromSite, 0.0)
-                        + network.centerRegionRoundTripMillis().getOrDefault(toSite, 0.0);
+                : network.centerRegionRoundTripMillis().getOrDefault(from.site(), 0.0)
+                        + network.centerRegionRoundTripMillis().getOrDefault(to.site(), 0.0);
         return Duration.ofNanos(Math.round(millis * 1e6));
     }
 }

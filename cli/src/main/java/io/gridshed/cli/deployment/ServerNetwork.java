@@ -49,6 +49,7 @@ public final class ServerNetwork implements AutoCloseable {
                 .map(node -> new NodeConfig(
                         node.id(),
                         node.site(),
+                        node.zone(),
                         node.role(),
                         node.id() + HOST_SUFFIX,
                         node.bindHost(),
@@ -57,14 +58,14 @@ public final class ServerNetwork implements AutoCloseable {
                 .toList());
     }
 
-    /** Starts the proxies. {@code roundTripBySites} gives the round-trip time between two sites, or within one. */
+    /** Starts the proxies. {@code roundTripByNodes} gives the round-trip time between two nodes. */
     public static ServerNetwork startNetwork(
-            ClusterConfig config, Path hostsDirectory, BiFunction<String, String, Duration> roundTripBySites)
+            ClusterConfig config, Path hostsDirectory, BiFunction<NodeConfig, NodeConfig, Duration> roundTripByNodes)
             throws IOException {
         var network = new ServerNetwork(Files.createDirectories(hostsDirectory));
         for (NodeConfig source : config.nodes()) {
             for (NodeConfig destination : config.nodes()) {
-                Duration roundTrip = roundTripBySites.apply(source.site(), destination.site());
+                Duration roundTrip = roundTripByNodes.apply(source, destination);
                 network.links.put(source.id(), destination.id(), new ServerLink(roundTrip.toNanos() / 2));
             }
         }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Performs the server steps of a timeline on a local cluster, and records them in the history. Thread-safe. */
@@ -163,6 +164,7 @@ public final class ServerStepRunner {
         List<String> selected = new ArrayList<>();
         for (String site : selector.site() == null ? config.getSiteNames() : List.of(selector.site())) {
             List<String> matching = config.getSiteNodes(site).stream()
+                    .filter(createZoneFilter(site, selector.zone()))
                     .map(NodeConfig::id)
                     .filter(savedNodeIds::contains)
                     .filter(id -> selector.node() == null || id.equals(selector.node()))
@@ -180,6 +182,14 @@ public final class ServerStepRunner {
                     .ifPresent(selected::add);
         }
         return selected;
+    }
+
+    private Predicate<NodeConfig> createZoneFilter(String site, @Nullable String zone) {
+        if (!ServerSelector.LEADER_ZONE.equals(zone)) {
+            return node -> zone == null || zone.equals(node.zone());
+        }
+        Optional<NodeConfig> leader = waitForLeader(site).map(config::getNode);
+        return node -> leader.filter(node::sharesZoneWith).isPresent();
     }
 
     private Optional<String> waitForLeader(String site) {

@@ -4,7 +4,10 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.deployment.LocalDeployment;
 import io.gridshed.cli.fleet.ShardConverter;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodePort;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
@@ -64,6 +67,13 @@ final class RunCommand implements Callable<Integer> {
     private @Nullable Path dataDirectory;
 
     @Option(
+            names = "--base-port",
+            paramLabel = "N",
+            description =
+                    "Use ports from N on: 7 for each node, and 14 for a large fleet's warm-up (default: a free range).")
+    private int basePort;
+
+    @Option(
             names = "--shard",
             converter = ShardConverter.class,
             paramLabel = "I/N",
@@ -83,11 +93,22 @@ final class RunCommand implements Callable<Integer> {
                 ScenarioFiles.readScenario(file, new ScenarioFiles.Overrides(seed, deviceCount, valuesByKey));
         Consumer<String> progress = command.commandLine().getErr()::println;
         checkShard();
+        int warmUpPort = basePort == 0
+                ? 0
+                : basePort + NodePort.COUNT * resolved.scenario().countServers();
+        Checks.checkInput(
+                basePort >= 0 && Math.max(basePort, warmUpPort + 2 * NodePort.COUNT) <= NodeAddress.MAX_PORT,
+                "--base-port=" + basePort + " must leave the ports of all nodes between 1 and " + NodeAddress.MAX_PORT);
         ClusterDirectory localDirectory = ScenarioRunner.prepareOutput(resolved, outputDirectory);
         var warmUp = SimulatorWarmUp.startWarmUp(
-                resolved, shard, LocalDeployment::startDeployment, outputDirectory, progress);
+                resolved,
+                shard,
+                (scenario, directory, listener) ->
+                        LocalDeployment.startDeployment(scenario, directory, warmUpPort, listener),
+                outputDirectory,
+                progress);
         try (Deployment deployment = dataDirectory == null
-                ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, progress)
+                ? LocalDeployment.startDeployment(resolved.scenario(), localDirectory, basePort, progress)
                 : new ExistingDeployment(resolved.scenario(), ClusterDirectory.locateCluster(dataDirectory))) {
             new ScenarioRunner(resolved.scenario(), deployment, shard, progress).recordHistory(outputDirectory, () -> {
                 warmUp.awaitCompletion();

@@ -149,6 +149,17 @@ public record ClusterConfig(
         return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings);
     }
 
+    /** Returns a copy in which each site's nodes are assigned to {@code zones} in turn, or this if that is empty. */
+    public ClusterConfig withZones(List<String> zones) {
+        checkArgument(Set.copyOf(zones).size() == zones.size(), "zones=%s has a duplicate", zones);
+        return zones.isEmpty()
+                ? this
+                : withNodes(nodes.stream()
+                        .map(node -> node.withZone(
+                                zones.get(getSiteNodes(node.site()).indexOf(node) % zones.size())))
+                        .toList());
+    }
+
     /** Returns the addresses at which devices reach those of {@code nodes} that belong to {@code region}. */
     public static NodeList createNodeList(List<NodeConfig> nodes, String region) {
         List<NodeAddress> addresses = nodes.stream()
@@ -188,6 +199,15 @@ public record ClusterConfig(
             checkArgument(
                     nodes.stream().anyMatch(node -> node.site().equals(site) && node.isVoter()),
                     "site %s has no voter",
+                    site);
+            checkArgument(
+                    nodes.stream()
+                                    .filter(node -> node.site().equals(site))
+                                    .map(node -> node.zone() == null)
+                                    .distinct()
+                                    .count()
+                            == 1,
+                    "site %s: either every node or none must have a zone",
                     site);
         }
     }

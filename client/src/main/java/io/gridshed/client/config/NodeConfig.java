@@ -8,17 +8,26 @@ import com.google.common.net.InetAddresses;
 import io.gridshed.protocol.message.NodeAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server process.
  *
  * @param site {@link ClusterConfig#CENTER} or the name of a region
+ * @param zone the data center, or null for a node that shares no failure domain with another
  * @param host the name or address that other nodes dial
  * @param bindHost the local address on which the node listens
  * @param publicHost the name or address that devices and operators dial
  */
 public record NodeConfig(
-        String id, String site, Role role, String host, String bindHost, String publicHost, int basePort) {
+        String id,
+        String site,
+        @Nullable String zone,
+        Role role,
+        String host,
+        String bindHost,
+        String publicHost,
+        int basePort) {
     public enum Role {
         VOTER,
         /** Follows the logs and serves devices, but neither votes nor leads. */
@@ -28,6 +37,9 @@ public record NodeConfig(
     public NodeConfig {
         ClusterConfig.checkName("id", id);
         ClusterConfig.checkName("site", site);
+        if (zone != null) {
+            ClusterConfig.checkName("zone", zone);
+        }
         checkArgument(role != null, "node %s: role is required (voter or non_voter)", id);
         checkArgument(
                 host != null && bindHost != null && publicHost != null,
@@ -42,6 +54,21 @@ public record NodeConfig(
                 id,
                 basePort,
                 NodePort.COUNT);
+    }
+
+    /** Creates a node without a zone. */
+    public NodeConfig(
+            String id, String site, Role role, String host, String bindHost, String publicHost, int basePort) {
+        this(id, site, null, role, host, bindHost, publicHost, basePort);
+    }
+
+    public NodeConfig withZone(@Nullable String newZone) {
+        return new NodeConfig(id, site, newZone, role, host, bindHost, publicHost, basePort);
+    }
+
+    /** Returns whether the loss of one zone loses both nodes. */
+    public boolean sharesZoneWith(NodeConfig other) {
+        return zone != null && zone.equals(other.zone) && site.equals(other.site);
     }
 
     @JsonIgnore

@@ -63,6 +63,11 @@ public record ClusterLayout(
         return assembleConfig(nodes);
     }
 
+    /** Returns a configuration on the loopback address from {@code basePort} on, or on free ports if that is 0. */
+    public ClusterConfig createLocalConfig(int basePort) throws IOException {
+        return basePort == 0 ? createConfigOnFreePorts() : createConfig(basePort);
+    }
+
     /** Returns a configuration on a random range of ports that are free now, and reserves it. */
     public ClusterConfig createConfigOnFreePorts() throws IOException {
         int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);

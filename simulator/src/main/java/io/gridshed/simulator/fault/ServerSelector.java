@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The {@code servers}, {@code from} or {@code to} argument of a step. A node must match every filter that is set.
  *
  * @param site {@code center} or a region; {@code region} is a synonym
+ * @param zone a zone's name, or {@link #LEADER_ZONE}
  * @param role the node's role in its site's control log when the step runs
  * @param node a node identifier, such as {@code north-2}
  * @param subsetOf the {@code save_as} name of an earlier step
@@ -18,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public record ServerSelector(
         @Nullable String region,
         @Nullable String site,
+        @Nullable String zone,
         Role role,
         @Nullable String node,
         @Nullable String subsetOf) {
+    /** Selects the zone of each site's leader when the step runs. */
+    public static final String LEADER_ZONE = "leader";
+
     public enum Role {
         LEADER,
         /** One follower of each site. */
@@ -39,9 +44,9 @@ public record ServerSelector(
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static ServerSelector ofName(String name) {
         return switch (name) {
-            case ClusterConfig.CENTER -> new ServerSelector(null, name, Role.ALL, null, null);
-            case "all" -> new ServerSelector(null, null, Role.ALL, null, null);
-            default -> new ServerSelector(null, null, Role.ALL, null, name);
+            case ClusterConfig.CENTER -> new ServerSelector(null, name, null, Role.ALL, null, null);
+            case "all" -> new ServerSelector(null, null, null, Role.ALL, null, null);
+            default -> new ServerSelector(null, null, null, Role.ALL, null, name);
         };
     }
 }

@@ -17,14 +17,15 @@ public final class ScenarioSettings {
 
     private ScenarioSettings() {}
 
-    /** Returns {@code config} with the scenario's reading interval and settings, and appliance times divided by its time factor. */
+    /** Returns {@code config} with the scenario's reading interval, zones and settings, and appliance times divided by its time factor. */
     public static ClusterConfig applySettings(Scenario scenario, ClusterConfig config) {
         var result = new ClusterConfig(
-                config.formatVersion(),
-                scenario.telemetry().intervalSeconds(),
-                config.regions(),
-                config.nodes(),
-                config.settings());
+                        config.formatVersion(),
+                        scenario.telemetry().intervalSeconds(),
+                        config.regions(),
+                        config.nodes(),
+                        config.settings())
+                .withZones(scenario.cluster().listZones());
         try {
             for (Map.Entry<String, JsonNode> section :
                     scenario.cluster().settings().entrySet()) {

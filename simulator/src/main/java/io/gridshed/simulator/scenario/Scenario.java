@@ -16,6 +16,7 @@ import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.TelemetrySettings;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a scenario file. {@link ScenarioFiles} reads one. */
@@ -38,13 +39,18 @@ public record Scenario(
     /**
      * The scenario key {@code cluster}.
      *
+     * @param zoneCount 0 for nodes without zones
      * @param settings the {@code settings} of the cluster's configuration file
      */
     public record ClusterShape(
-            int nodesPerRegion, int centerNodes, int nonVotersPerRegion, Map<String, JsonNode> settings) {
+            int nodesPerRegion,
+            int centerNodes,
+            int nonVotersPerRegion,
+            int zoneCount,
+            Map<String, JsonNode> settings) {
         private static final int DEFAULT_VOTER_COUNT = 3;
         private static final int MAX_NODE_COUNT = 15;
-        static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, Map.of());
+        static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, 0, Map.of());
 
         public ClusterShape {
             nodesPerRegion = nodesPerRegion == 0 ? DEFAULT_VOTER_COUNT : nodesPerRegion;
@@ -52,7 +58,15 @@ public record Scenario(
             checkNodeCount("nodes_per_region", nodesPerRegion);
             checkNodeCount("center_nodes", centerNodes);
             checkNodeCount("non_voters_per_region", nonVotersPerRegion);
+            checkNodeCount("zone_count", zoneCount);
             settings = requireNonNullElse(settings, Map.of());
+        }
+
+        /** Returns the names of the zones: {@code a}, {@code b} and so on. */
+        public List<String> listZones() {
+            return IntStream.range(0, zoneCount)
+                    .mapToObj(index -> Character.toString('a' + index))
+                    .toList();
         }
 
         private static void checkNodeCount(String key, int count) {
@@ -81,11 +95,15 @@ public record Scenario(
         timeline = List.copyOf(requireNonNullElse(timeline, List.of()));
         var _ = new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
         TimelineValidator.checkSteps(
-                timeline, durationSeconds, fleet.regionFractions().keySet());
+                timeline, durationSeconds, fleet.regionFractions().keySet(), cluster.listZones());
     }
 
     public FleetDefinition getFleetDefinition() {
         return new FleetDefinition(seed, deviceCount, feederCount, fleet, telemetry, network, clocks, behavior);
+    }
+
+    public int countServers() {
+        return cluster.centerNodes() + getRegions().size() * (cluster.nodesPerRegion() + cluster.nonVotersPerRegion());
     }
 
     public List<String> getRegions() {

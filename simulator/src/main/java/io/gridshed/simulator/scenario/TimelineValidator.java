@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.simulator.fault.ServerSelector;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,16 +15,18 @@ final class TimelineValidator {
     private static final List<String> SITE_KEYS = List.of("region", "site", "destination_region", "via_region");
 
     private final Set<String> regions;
+    private final List<String> zones;
     private final Set<String> stepIds = new HashSet<>();
     private final Set<String> savedNames = new HashSet<>();
     private final List<Double> requestTimes = new ArrayList<>();
 
-    private TimelineValidator(Set<String> regions) {
+    private TimelineValidator(Set<String> regions, List<String> zones) {
         this.regions = regions;
+        this.zones = zones;
     }
 
-    static void checkSteps(List<Step> steps, double durationSeconds, Set<String> regions) {
-        var validator = new TimelineValidator(regions);
+    static void checkSteps(List<Step> steps, double durationSeconds, Set<String> regions, List<String> zones) {
+        var validator = new TimelineValidator(regions, zones);
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
             try {
@@ -50,6 +53,14 @@ final class TimelineValidator {
                         value.asText(),
                         regions);
             }
+        }
+        for (JsonNode value : step.source().findValues("zone")) {
+            checkArgument(!zones.isEmpty(), "zone=%s needs cluster.zone_count", value.asText());
+            checkArgument(
+                    zones.contains(value.asText()) || value.asText().equals(ServerSelector.LEADER_ZONE),
+                    "zone=%s is neither leader nor one of %s",
+                    value.asText(),
+                    zones);
         }
         for (String name : step.getUsedNames()) {
             checkArgument(savedNames.contains(name), "no earlier step has save_as=%s", name);
