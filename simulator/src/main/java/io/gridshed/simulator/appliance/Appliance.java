@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Appliance implements Cloneable {
     /** What every model needs to construct one device. Constructors draw from {@code random} in a fixed order. */
-    record Identity(ApplianceClock clock, BehaviorSettings behavior, DeviceType type, RandomGenerator random) {}
+    record Identity(
+            ApplianceClock clock,
+            BehaviorSettings behavior,
+            Weather weather,
+            DeviceType type,
+            RandomGenerator random) {}
 
     final ApplianceClock clock;
     final BehaviorSettings behavior;

@@ -27,6 +27,7 @@ public final class ApplianceModel {
     private final @Nullable LoadTrace trace;
     private final long seed;
     private final ApplianceClock clock;
+    private final Weather weather;
     private final MeterSettings meters;
     private final TimelineStart timeline;
     private final Map<DeviceType, WeightedChoice<ResponseClass>> responseChoices = new EnumMap<>(DeviceType.class);
@@ -63,6 +64,7 @@ public final class ApplianceModel {
         this.trace = loadModel == LoadModel.TRACE ? checkPresent("fleet.trace_file", trace) : null;
         this.seed = seed;
         this.clock = new ApplianceClock(originMillis, behavior.timeFactor(), behavior.startHour());
+        weather = new Weather(behavior.weather(), seed);
         this.meters = meters;
         timeline = new TimelineStart(originMillis);
         deviceTypes.forEach((type, settings) -> {
@@ -165,7 +167,7 @@ public final class ApplianceModel {
     /** Returns the appliance without its actuator and meter. */
     private Appliance createLoad(int deviceNumber, DeviceType type) {
         var random = new RandomStream(seed, deviceNumber, "appliance");
-        var identity = new Appliance.Identity(clock, behavior, type, random);
+        var identity = new Appliance.Identity(clock, behavior, weather, type, random);
         Appliance appliance;
         if (loadModel == LoadModel.PHYSICAL) {
             appliance = switch (type) {

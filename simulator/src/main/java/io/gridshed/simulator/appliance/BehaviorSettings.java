@@ -26,6 +26,7 @@ import java.util.Map;
 public record BehaviorSettings(
         Double timeFactor,
         Double startHour,
+        Weather.Settings weather,
         List<Double> thermostatOverrideRateByHour,
         double confirmWithoutShedFraction,
         Map<String, Double> enrolledKwErrorByRegion,
@@ -43,6 +44,7 @@ public record BehaviorSettings(
     public static final BehaviorSettings DEFAULT = new BehaviorSettings(
             1.0,
             DEFAULT_START_HOUR,
+            Weather.Settings.DEFAULT,
             List.of(),
             0,
             Map.of(),
@@ -74,6 +76,7 @@ public record BehaviorSettings(
                 MAXIMUM_TIME_FACTOR);
         startHour = requireNonNullElse(startHour, DEFAULT_START_HOUR);
         checkArgument(startHour >= 0 && startHour < 24, "start_hour=%s is outside [0, 24)", startHour);
+        weather = requireNonNullElse(weather, Weather.Settings.DEFAULT);
         thermostatOverrideRateByHour = List.copyOf(requireNonNullElse(thermostatOverrideRateByHour, List.of()));
         thermostatOverrideRateByHour.forEach(rate -> checkFraction("thermostat_override_rate_by_hour", rate));
         checkFraction("confirm_without_shed_fraction", confirmWithoutShedFraction);

@@ -3,11 +3,8 @@ package io.gridshed.simulator.appliance;
 import io.gridshed.protocol.message.Action;
 import java.util.random.RandomGenerator;
 
-/** An air conditioner in a first-order equivalent thermal parameter model, on a day of 25 to 37 °C. */
+/** An air conditioner in a first-order equivalent thermal parameter model. */
 final class PhysicalThermostat extends Appliance {
-    private static final double MEAN_OUTDOOR_CELSIUS = 31;
-    private static final double OUTDOOR_AMPLITUDE_CELSIUS = 6;
-    private static final double HOTTEST_HOUR = 16;
     private static final double DESIGN_DIFFERENCE_CELSIUS = 13;
     private static final double HALF_DEADBAND_CELSIUS = 0.5;
     private static final int MINIMUM_OFF_STEPS = 5;
@@ -32,6 +29,7 @@ final class PhysicalThermostat extends Appliance {
         }
     }
 
+    private final Weather weather;
     private final float gainCelsius;
     private final float coolingCelsius;
     private final float stepResponse;
@@ -42,6 +40,7 @@ final class PhysicalThermostat extends Appliance {
 
     PhysicalThermostat(Identity identity) {
         super(identity);
+        weather = identity.weather();
         RandomGenerator random = identity.random();
         double resistanceCelsiusPerKw = random.nextDouble(1.5, 3.5);
         double capacitanceKwhPerCelsius = random.nextDouble(2, 6);
@@ -96,7 +95,7 @@ final class PhysicalThermostat extends Appliance {
 
     @Override
     void finishStep(double meanWatts, double baselineMeanWatts) {
-        double uncooledCelsius = getOutdoorCelsius(getStepHour()) + gainCelsius;
+        double uncooledCelsius = weather.getOutdoorCelsius(getStepHour()) + gainCelsius;
         updateZone(actual, uncooledCelsius, meanWatts);
         updateZone(baseline, uncooledCelsius, baselineMeanWatts);
     }
@@ -140,10 +139,6 @@ final class PhysicalThermostat extends Appliance {
     }
 
     private double getDutyFraction(double hour) {
-        return (getOutdoorCelsius(hour) + gainCelsius - setpointCelsius) / coolingCelsius;
-    }
-
-    private static double getOutdoorCelsius(double hour) {
-        return MEAN_OUTDOOR_CELSIUS + OUTDOOR_AMPLITUDE_CELSIUS * Math.cos((hour - HOTTEST_HOUR) * Math.PI / 12);
+        return (weather.getOutdoorCelsius(hour) + gainCelsius - setpointCelsius) / coolingCelsius;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.math.Stats;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
@@ -59,6 +60,30 @@ class ApplianceTest {
         assertThat(advanceAndMeasureShedWattHours(fleet, 3)).isBetween(150.0, 450.0);
         fleet.forEach(Appliance::endCurtailment);
         assertThat(advanceAndMeasureShedWattHours(fleet, 4)).isBetween(-1500.0, -1000.0);
+    }
+
+    @Test
+    void coolingLoadFollowsEachDaysWeather() {
+        assertThat(measureDailyCoolingWattHours(37).populationStandardDeviation())
+                .isLessThan(500);
+        assertThat(measureDailyCoolingWattHours(List.of(30, 40)).populationStandardDeviation())
+                .isGreaterThan(3000);
+        assertThat(measureDailyCoolingWattHours(32).mean())
+                .isLessThan(0.7 * measureDailyCoolingWattHours(37).mean());
+    }
+
+    private static Stats measureDailyCoolingWattHours(Object highCelsius) {
+        var behavior = Mappers.JSON.convertValue(
+                Map.of("weather", Map.of("high_celsius", highCelsius)), BehaviorSettings.class);
+        var model = new ApplianceModel(LoadModel.PHYSICAL, Map.of(), behavior, null, 1, ORIGIN_MILLIS);
+        List<Appliance> fleet = IntStream.range(0, 100)
+                .mapToObj(number -> model.createAppliance(number, DeviceType.THERMOSTAT))
+                .toList();
+        return Stats.of(IntStream.rangeClosed(1, 10).mapToDouble(dayNumber -> {
+            double beforeWattHours = getMean(fleet, Appliance::getEnergyWattHours);
+            fleet.forEach(appliance -> appliance.advanceTo(ORIGIN_MILLIS + dayNumber * 24L * HOUR_MILLIS));
+            return getMean(fleet, Appliance::getEnergyWattHours) - beforeWattHours;
+        }));
     }
 
     @Test
