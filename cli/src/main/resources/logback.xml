@@ -6,6 +6,8 @@
   <logger name="org.apache.ratis" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <!-- It warns, with a stack trace, whenever a caller cancels a call whose response is still queued. -->
   <logger name="io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
+  <!-- It warns, with a stack trace, at every attempt to resolve a name; ConnectionFailureLogger reports that once. -->
+  <logger name="io.grpc.internal.ManagedChannelImpl" level="${GRIDSHED_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${GRIDSHED_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="console"/>
   </root>

@@ -8,7 +8,6 @@ import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
@@ -61,11 +60,6 @@ public final class CenterNode {
         ReplicatedLog log = context.startLog(LogKind.CENTER, stateMachine);
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
-        for (RegionLink link : links.listLinks()) {
-            // Only the leader delivers.
-            log.addLeaderDuty(
-                    "route-" + link.getRegion(), () -> link.getLastContact().isPresent() && !link.isCutOff());
-        }
         var clock = new CenterClock(context.timeSource(), links::listContacts);
         var replica = CenterReplica.createReplica(
                 stateMachine, log, clock, context.config().getRegionNames());

@@ -72,7 +72,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,18 +184,6 @@ class ReconciliationTest {
         startReconciler(new RegionLinks(context, SHORT_TIMEOUT));
 
         assertThat(exemptDevice(services, "d1")).isEqualTo(Outcome.ACKNOWLEDGED);
-    }
-
-    @Test
-    @ExpectedToFail(value = "Only the center's leader delivers", withExceptions = ConditionTimeoutException.class)
-    void deliversACancelFromAFollowerWhileTheLeaderLacksTheRoute() {
-        createEvent();
-        // This node reaches the region, but stays a follower because it lacks the route to another.
-        log.setLeader(false);
-
-        shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
-
-        await().atMost(Duration.ofSeconds(2)).until(() -> south.events.get("E1").getIsCancelled());
     }
 
     @Test

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * The settings of one node's replica.
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * @param groupName the same on every member and unique in the deployment, such as {@code north-control}
  * @param peers the configured members, this node included; once the log records a membership, that one counts
  * @param directory this replica's own directory
- * @param isKnownNode whether to accept the certificate of a node that is no member of the log
+ * @param getCallerSite where the configuration has the node that a certificate names
  * @param fatalErrorHandler called when the replica has stopped for good (corrupt or full disk, exception in the state
  *     machine); a server exits the process
  */
@@ -24,7 +24,7 @@ public record LogOptions(
         Path directory,
         TlsFiles tlsFiles,
         Tuning tuning,
-        Predicate<String> isKnownNode,
+        Function<String, CallerSite> getCallerSite,
         Consumer<Throwable> fatalErrorHandler) {
 
     public LogOptions {
@@ -90,5 +90,12 @@ public record LogOptions(
                 32L << 20,
                 Long.MAX_VALUE,
                 4);
+    }
+
+    /** A node of another site may call no method of a log. */
+    public enum CallerSite {
+        SAME,
+        OTHER,
+        UNKNOWN
     }
 }

@@ -23,6 +23,11 @@ public final class PeerCertificates {
         }
     }
 
+    /** Returns the message for a caller whose site may not call {@code method}. */
+    public static String describeDenial(String nodeId, Optional<String> callerId, String method) {
+        return "The site of node=%s may not call method=%s on node=%s".formatted(callerId.orElse(""), method, nodeId);
+    }
+
     /** Returns the message for a caller whose certificate {@code nodeId} refuses. */
     public static String describeRefusal(String nodeId, Optional<String> callerId) {
         return "The cluster.yaml of node=" + nodeId + " does not list node=" + callerId.orElse("")

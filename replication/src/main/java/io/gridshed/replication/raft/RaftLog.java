@@ -235,7 +235,10 @@ public final class RaftLog implements ReplicatedLog {
         var protocol = new PeerProtocol(options.groupName());
         var peerService = protocol.createService(this::getReplica, this::fenceTerm, this::getAppenders);
         var callerFilter = new CallerFilter(
-                options.nodeId(), protocol.getStatusMethod().getFullMethodName(), this::isCallerAccepted);
+                options.nodeId(),
+                protocol.getStatusMethod().getFullMethodName(),
+                options.getCallerSite(),
+                this::isUnknownCallerAccepted);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters, (builder, _) -> builder.addService(peerService).intercept(callerFilter));
         transport = new GuardedTransport(
@@ -451,10 +454,9 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     /** A new replica may have to catch up from the node that it replaces, which its configuration no longer lists. */
-    private boolean isCallerAccepted(String nodeId) {
+    private boolean isUnknownCallerAccepted(String nodeId) {
         return !directory.isInitialized()
-                || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals)
-                || options.isKnownNode().test(nodeId);
+                || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals);
     }
 
     private LocalReplica getReplica() {

@@ -46,7 +46,8 @@ class QuorumBarrierTest {
     private CompletableFuture<Long> startBarrier(Set<String> slowNodeIds) {
         var tuning = new LogOptions.Tuning(
                 Duration.ZERO, Duration.ofHours(1), LogOptions.Tuning.CONTROL.barrierTimeout(), 0, 0, 0, 0);
-        var options = new LogOptions("test", "n0", VOTERS, "host", Path.of(""), null, tuning, _ -> true, _ -> {});
+        var options = new LogOptions(
+                "test", "n0", VOTERS, "host", Path.of(""), null, tuning, _ -> LogOptions.CallerSite.SAME, _ -> {});
         ReplicaView replica = Reflection.newProxy(
                 ReplicaView.class,
                 (_, method, _) ->

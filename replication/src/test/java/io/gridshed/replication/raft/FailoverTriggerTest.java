@@ -76,7 +76,7 @@ class FailoverTriggerTest {
                 unusedPath,
                 new LogOptions.TlsFiles(unusedPath, unusedPath, unusedPath),
                 new LogOptions.Tuning(electionTimeout, electionTimeout, electionTimeout, 1, 1, 1, 1),
-                _ -> true,
+                _ -> LogOptions.CallerSite.SAME,
                 _ -> {});
         Timestamp contactTime = Timestamp.currentTime().addTimeMs(-silence.toMillis());
         new FailoverTrigger(options, createServer(grantingNodeIds), new FixedReplicaView(), () -> contactTime)

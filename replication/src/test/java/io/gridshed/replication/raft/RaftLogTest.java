@@ -221,7 +221,7 @@ class RaftLogTest {
                             foreign.privateKey(),
                             member.tlsFiles().caCertificate()),
                     member.tuning(),
-                    member.isKnownNode(),
+                    member.getCallerSite(),
                     member.fatalErrorHandler());
 
             try (var memberClient = new PeerClient(member);

@@ -151,7 +151,7 @@ final class TestGroup implements AutoCloseable {
                 getDirectory(node),
                 tlsFiles,
                 tuning,
-                subject -> isCertificateKnown,
+                _ -> isCertificateKnown ? LogOptions.CallerSite.SAME : LogOptions.CallerSite.UNKNOWN,
                 error -> fatalErrors.put(node, error));
     }
 

@@ -3,9 +3,11 @@ package io.gridshed.server.node;
 import com.google.common.base.Suppliers;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +33,8 @@ public final class KnownNodes {
         storedConfig = Suppliers.memoizeWithExpiration(() -> readConfig(directory), MIN_READ_INTERVAL);
     }
 
-    public boolean containsNode(String nodeId) {
-        return listsNode(startConfig, nodeId) || listsNode(storedConfig.get(), nodeId);
+    public Optional<String> findSite(String nodeId) {
+        return findListedSite(startConfig, nodeId).or(() -> findListedSite(storedConfig.get(), nodeId));
     }
 
     private ClusterConfig readConfig(ClusterDirectory directory) {
@@ -44,7 +46,10 @@ public final class KnownNodes {
         }
     }
 
-    private static boolean listsNode(ClusterConfig config, String nodeId) {
-        return config.nodes().stream().anyMatch(node -> node.id().equals(nodeId));
+    private static Optional<String> findListedSite(ClusterConfig config, String nodeId) {
+        return config.nodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .map(NodeConfig::site)
+                .findAny();
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogOptions.CallerSite;
 import io.gridshed.replication.LogPeer;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,7 +76,10 @@ public enum LogKind {
                         secrets.getNodeKeyFile(node.id()),
                         secrets.getAuthorityCertificateFile()),
                 tuning,
-                knownNodes::containsNode,
+                callerId -> knownNodes
+                        .findSite(callerId)
+                        .map(site -> site.equals(node.site()) ? CallerSite.SAME : CallerSite.OTHER)
+                        .orElse(CallerSite.UNKNOWN),
                 runtime::haltNode);
     }
 }

@@ -1,7 +1,9 @@
 package io.gridshed.server.rpc;
 
+import io.grpc.BindableService;
 import io.grpc.Channel;
 import java.time.Duration;
+import java.util.List;
 
 /** One node's connections to the others, over the real network or a simulated one. */
 public interface NodeChannels extends AutoCloseable {
@@ -17,6 +19,11 @@ public interface NodeChannels extends AutoCloseable {
     /** Returns false if the connection to a node is known to be down. It starts connecting, and does not block. */
     default boolean isConnected(String nodeId) {
         return true;
+    }
+
+    /** Returns the services through which this node's peers can use its connections. */
+    default List<BindableService> createServices() {
+        return List.of();
     }
 
     @Override

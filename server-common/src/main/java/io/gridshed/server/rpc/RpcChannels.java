@@ -6,6 +6,7 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.TaskRunner;
+import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
@@ -18,18 +19,23 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's gRPC channels to the others. A channel is opened on first use and then kept connected. */
 public final class RpcChannels implements NodeChannels {
+    private static final Logger LOG = LoggerFactory.getLogger(RpcChannels.class);
     private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
 
     /** A host without power drops connection attempts, and TCP doubles its delay between them. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
     private final ClusterConfig config;
+    private final NodeConfig localNode;
     private final ChannelCredentials credentials;
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final Map<String, SiteClient> siteClients = new ConcurrentHashMap<>();
@@ -37,6 +43,7 @@ public final class RpcChannels implements NodeChannels {
 
     public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
         this.config = config;
+        this.localNode = localNode;
         try {
             credentials = TlsChannelCredentials.newBuilder()
                     .keyManager(
@@ -63,13 +70,14 @@ public final class RpcChannels implements NodeChannels {
 
     @Override
     public SiteClient getSiteClient(String site) {
-        return siteClients.computeIfAbsent(
-                site,
-                name -> new SiteClient(
-                        name,
-                        config.getVoters(name).stream()
-                                .<Channel>map(node -> getChannel(node.id()))
-                                .toList()));
+        return siteClients.computeIfAbsent(site, this::createSiteClient);
+    }
+
+    @Override
+    public List<BindableService> createServices() {
+        return localNode.isCenter()
+                ? List.of(new RelayService(site -> getSiteClient(site).getPreferredChannel()))
+                : List.of();
     }
 
     @Override
@@ -83,11 +91,25 @@ public final class RpcChannels implements NodeChannels {
         channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
+    private SiteClient createSiteClient(String site) {
+        List<Channel> directChannels = config.getVoters(site).stream()
+                .<Channel>map(node -> getChannel(node.id()))
+                .toList();
+        List<Channel> relayChannels = config.getSiteNodes(localNode.site()).stream()
+                .filter(peer -> peer.isCenter()
+                        && !peer.site().equals(site)
+                        && !peer.id().equals(localNode.id()))
+                .map(peer -> RelayService.createChannel(getChannel(peer.id()), site))
+                .toList();
+        return new SiteClient(site, directChannels, relayChannels);
+    }
+
     private ManagedChannel openChannel(NodeConfig node) {
         return NettyChannelBuilder.forAddress(node.host(), node.getPort(NodePort.RPC), credentials)
                 .proxyDetector(_ -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()
+                .intercept(new ConnectionFailureLogger(node.id(), LOG::warn))
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
                 .keepAliveTime(10, TimeUnit.SECONDS)

@@ -3,26 +3,18 @@ package io.gridshed.server.rpc;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
-import io.gridshed.replication.PeerCertificates;
-import io.gridshed.server.node.KnownNodes;
 import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
-import io.grpc.Grpc;
-import io.grpc.Metadata;
 import io.grpc.Server;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
-import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A node's gRPC server. It accepts only peers with a certificate of the cluster's authority. Each call runs on a
@@ -39,14 +31,14 @@ public final class RpcServer implements AutoCloseable {
         this.executor = executor;
     }
 
-    /** Starts a node's server, which also refuses the certificates of removed nodes. */
+    /** Starts a node's server, which accepts only the callers that {@link RpcAccess} lists. */
     public static RpcServer startServer(NodeContext context, List<? extends BindableService> services)
             throws IOException {
-        var filter = new CallerFilter(context.node().id(), context.knownNodes());
+        var filter = new CallerFilter(context.node(), context.knownNodes());
         return startServer(
                 context.node(),
                 context.secrets(),
-                services.stream()
+                Stream.concat(services.stream(), context.channels().createServices().stream())
                         .<BindableService>map(service -> () -> ServerInterceptors.intercept(service, filter))
                         .toList());
     }
@@ -74,21 +66,5 @@ public final class RpcServer implements AutoCloseable {
     public void close() {
         server.shutdownNow();
         executor.shutdownNow();
-    }
-
-    private record CallerFilter(String nodeId, KnownNodes knownNodes) implements ServerInterceptor {
-        @Override
-        public <Q, R> ServerCall.Listener<Q> interceptCall(
-                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            Optional<String> callerId =
-                    PeerCertificates.findNodeId(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-            if (callerId.filter(knownNodes::containsNode).isPresent()) {
-                return next.startCall(call, headers);
-            }
-            call.close(
-                    Status.UNAUTHENTICATED.withDescription(PeerCertificates.describeRefusal(nodeId, callerId)),
-                    new Metadata());
-            return new ServerCall.Listener<>() {};
-        }
     }
 }

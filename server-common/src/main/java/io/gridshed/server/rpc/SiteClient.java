@@ -14,19 +14,22 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Calls whichever node of a site answers. A call goes to the node that answered last; it is repeated on the next node
  * when that one is unavailable, and also sent there when no answer comes within the hedge delay. Requests must
- * therefore be idempotent.
+ * therefore be idempotent. While the site is silent, the relays follow its last node.
  */
 public final class SiteClient implements SiteCaller {
     private static final Executor EXECUTOR =
@@ -35,13 +38,25 @@ public final class SiteClient implements SiteCaller {
             EnumSet.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.CANCELLED);
     private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
-    private final String site;
-    private final List<Channel> channels;
-    private volatile int preferredIndex;
+    /** Status calls are a second apart. Relaying to a site that answers them would only add to its load. */
+    private static final long MIN_RELAY_SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
-    public SiteClient(String site, List<Channel> channels) {
+    private final String site;
+    private final List<Channel> directChannels;
+    private final List<Channel> allChannels;
+    private volatile int preferredIndex;
+    private volatile long relayStartNanos = System.nanoTime();
+
+    SiteClient(String site, List<Channel> directChannels, List<Channel> relayChannels) {
         this.site = site;
-        this.channels = List.copyOf(channels);
+        this.directChannels = List.copyOf(directChannels);
+        allChannels =
+                Stream.concat(directChannels.stream(), relayChannels.stream()).toList();
+    }
+
+    /** Returns the direct channel to the node that answered last. */
+    Channel getPreferredChannel() {
+        return directChannels.get(preferredIndex);
     }
 
     /** Runs {@link #callSite} on a virtual thread. */
@@ -62,32 +77,41 @@ public final class SiteClient implements SiteCaller {
     public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
         Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
         Status lastStatus = Status.DEADLINE_EXCEEDED;
-        int nextIndex = preferredIndex;
+        // The indexes into allChannels that have no pending attempt.
+        Queue<Integer> dueIndexes = new ArrayDeque<>();
+        int firstIndex = preferredIndex;
+        for (int offset = 0; offset < allChannels.size(); offset++) {
+            dueIndexes.add(isDirect(offset) ? (firstIndex + offset) % directChannels.size() : offset);
+        }
         long nextAttemptNanos = System.nanoTime();
         try (var attempts = new HedgedAttempts<R>(EXECUTOR)) {
             while (!deadline.isExpired()) {
-                if (nextAttemptNanos - System.nanoTime() <= 0 && attempts.getPendingCount() < channels.size()) {
-                    while (attempts.hasPendingAttempt(nextIndex)) {
-                        nextIndex = (nextIndex + 1) % channels.size();
-                    }
-                    Channel channel = applyDeadline(channels.get(nextIndex), deadline);
-                    attempts.startAttempt(nextIndex, () -> request.apply(channel));
-                    nextIndex = (nextIndex + 1) % channels.size();
-                    nextAttemptNanos = System.nanoTime() + hedgeDelay.toNanos();
+                long nowNanos = System.nanoTime();
+                if (nextAttemptNanos - nowNanos <= 0) {
+                    dueIndexes.stream()
+                            .filter(index -> isDirect(index) || nowNanos - relayStartNanos >= 0)
+                            .findFirst()
+                            .ifPresent(index -> {
+                                dueIndexes.remove(index);
+                                Channel channel = applyDeadline(allChannels.get(index), deadline);
+                                attempts.startAttempt(index, () -> request.apply(channel));
+                            });
+                    nextAttemptNanos = nowNanos + hedgeDelay.toNanos();
                 }
-                long waitNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
-                if (attempts.getPendingCount() < channels.size()) {
-                    waitNanos = Math.min(waitNanos, nextAttemptNanos - System.nanoTime());
-                }
+                long waitNanos = Math.min(deadline.timeRemaining(TimeUnit.NANOSECONDS), nextAttemptNanos - nowNanos);
                 HedgedAttempts.Completion<R> completion = attempts.pollCompletion(waitNanos);
                 if (completion == null) {
                     continue;
                 }
                 if (completion.isSuccessful()) {
-                    preferredIndex = completion.nodeIndex();
+                    if (isDirect(completion.nodeIndex())) {
+                        preferredIndex = completion.nodeIndex();
+                        relayStartNanos = System.nanoTime() + MIN_RELAY_SILENCE_NANOS;
+                    }
                     return completion.future().resultNow();
                 }
                 lastStatus = getRetryableStatus(completion.future().exceptionNow());
+                dueIndexes.add(completion.nodeIndex());
                 nextAttemptNanos = System.nanoTime() + RETRY_DELAY_NANOS;
             }
         } catch (InterruptedException e) {
@@ -102,6 +126,10 @@ public final class SiteClient implements SiteCaller {
                                 lastStatus.getCode(),
                                 Objects.toString(lastStatus.getDescription(), "")))
                 .asRuntimeException();
+    }
+
+    private boolean isDirect(int channelIndex) {
+        return channelIndex < directChannels.size();
     }
 
     /**

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.StringValue;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.NodePort;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.grpc.BindableService;
@@ -19,6 +21,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteClientTest {
     private static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
@@ -52,7 +57,7 @@ class SiteClientTest {
 
     @BeforeEach
     void createCluster() throws IOException {
-        config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 3, 0, 300).createConfigOnFreePorts();
+        config = new ClusterLayout(List.of("north"), ZoneOffset.UTC, 3, 3, 0, 300).createConfigOnFreePorts();
         secrets = generateSecrets("secrets");
     }
 
@@ -118,6 +123,44 @@ class SiteClientTest {
         assertThatThrownBy(() -> getName(otherSecrets, Duration.ofSeconds(2)))
                 .isInstanceOf(StatusRuntimeException.class)
                 .hasMessageContaining("site=north did not answer");
+    }
+
+    /** A bound socket that nobody reads is a route that drops packets; a closed one is a route that rejects them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsThroughAPeerWithoutARouteOfItsOwn(boolean isRouteSilent) throws IOException {
+        startAnsweringServer("north-1");
+        startRelayAndRemoveRoute(isRouteSilent);
+
+        assertThat(getName(secrets, LONG_TIMEOUT)).isEqualTo("north-1");
+    }
+
+    @Test
+    void relaysARejection() throws IOException {
+        startServer(
+                "north-1",
+                (_, response) -> response.onError(
+                        Status.NOT_FOUND.withDescription("event_id=E1").asException()));
+        startRelayAndRemoveRoute(false);
+
+        assertThatThrownBy(() -> getName(secrets, LONG_TIMEOUT)).hasMessage("NOT_FOUND: event_id=E1");
+    }
+
+    /** Of the other center nodes, center-2 is down, and center-3 has the route. */
+    private void startRelayAndRemoveRoute(boolean isRouteSilent) throws IOException {
+        NodeConfig peer = config.getNode("center-3");
+        var peerChannels = new RpcChannels(config, peer, secrets, new SimpleMeterRegistry());
+        resources.add(peerChannels);
+        resources.add(RpcServer.startServer(peer, secrets, peerChannels.createServices()));
+        NodeConfig unreachable = config.getNode("north-2");
+        if (isRouteSilent) {
+            var socket = new ServerSocket();
+            resources.add(socket);
+            socket.bind(unreachable.getBindAddress(NodePort.RPC));
+        }
+        config = config.withNodes(config.nodes().stream()
+                .filter(node -> node.isCenter() || node.equals(unreachable))
+                .toList());
     }
 
     private ClusterSecrets generateSecrets(String name) throws IOException {

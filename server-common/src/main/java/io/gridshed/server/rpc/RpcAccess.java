@@ -1,0 +1,57 @@
+package io.gridshed.server.rpc;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
+import io.gridshed.client.config.ClusterConfig;
+
+/** Which sites may call each RPC method. Nobody may call a method that has no row. */
+final class RpcAccess {
+    /** The keys omit the service's package, which holds only its version. */
+    private static final ImmutableSetMultimap<String, Caller> CALLERS_BY_METHOD =
+            ImmutableSetMultimap.<String, Caller>builder()
+                    .put("CenterTokenService/CheckToken", Caller.OTHER_REGION)
+                    .put("DigestService/Subscribe", Caller.SAME_SITE)
+                    .put("MeterService/ListFaultyMeters", Caller.CENTER)
+                    .put("PartitionService/QueryPartition", Caller.SAME_SITE)
+                    .put("ReadingForwardingService/ForwardReadings", Caller.OTHER_REGION)
+                    .putAll("RegionClockService/ReadClock", Caller.values())
+                    .put("RegionControlService/ApplyRegistryChange", Caller.CENTER)
+                    .put("RegionControlService/DeliverEvent", Caller.CENTER)
+                    .put("RegionControlService/GetDeviceStatus", Caller.CENTER)
+                    .put("RegionControlService/GetEventStatus", Caller.CENTER)
+                    .put("RegionControlService/GetRegionStatus", Caller.CENTER)
+                    .put("RegionControlService/GetRoundDevices", Caller.CENTER)
+                    .put("RegionControlService/ListLocalActions", Caller.CENTER)
+                    .put("RegionControlService/QuoteEvent", Caller.CENTER)
+                    .put("RegionReadingsService/CheckReadings", Caller.CENTER)
+                    .put("RegionReadingsService/StoreReadings", Caller.CENTER)
+                    .putAll("RegionResultsService/ComputeView", Caller.CENTER, Caller.SAME_SITE)
+                    .putAll("RegionResultsService/GetProof", Caller.CENTER, Caller.SAME_SITE)
+                    .put("RegionResultsService/ListNewVersions", Caller.CENTER)
+                    .putAll("RegionResultsService/ListVersions", Caller.CENTER, Caller.SAME_SITE)
+                    .putAll("RegionResultsService/ReadPage", Caller.CENTER, Caller.SAME_SITE)
+                    .putAll("RegionResultsService/RequestVersion", Caller.CENTER, Caller.SAME_SITE)
+                    .put("RegionRoundService/DeriveRound", Caller.SAME_SITE)
+                    .put("RegionRoundService/GetAppliedRound", Caller.SAME_SITE)
+                    .put("RelayService/RelayCall", Caller.SAME_SITE)
+                    .put("UploadRelayService/RelayEntry", Caller.SAME_SITE)
+                    .build();
+
+    /** The caller's site, as seen from the server's. */
+    private enum Caller {
+        SAME_SITE,
+        CENTER,
+        OTHER_REGION
+    }
+
+    private RpcAccess() {}
+
+    static boolean isPermitted(String fullMethodName, String callerSite, String serverSite) {
+        ImmutableSet<Caller> callers =
+                CALLERS_BY_METHOD.get(fullMethodName.substring(fullMethodName.lastIndexOf('.') + 1));
+        if (callerSite.equals(serverSite)) {
+            return callers.contains(Caller.SAME_SITE);
+        }
+        return callers.contains(callerSite.equals(ClusterConfig.CENTER) ? Caller.CENTER : Caller.OTHER_REGION);
+    }
+}
