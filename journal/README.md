@@ -32,6 +32,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [When a region acknowledges a release](acknowledgement.md)
 - [Delivering from the center to the regions](center-delivery.md)
 - [Fences and batches between the center and a cell](fenced-delivery.md)
+- [One list of ownership periods per device](ownership-periods.md)
 - [Who knows that a device is exempt](restriction-coverage.md)
 - [Imports that keep a protection](protective-imports.md)
 - [Importing 5M devices](device-import.md)

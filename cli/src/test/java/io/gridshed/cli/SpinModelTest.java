@@ -24,6 +24,7 @@ class SpinModelTest {
             "membership.pml",
             "observations.pml",
             "ownership.pml",
+            "ownership_periods.pml",
             "release_token.pml",
             "restart.pml",
             "restart_five_voters.pml",
