@@ -7,6 +7,7 @@ const READING_FLAGS = [
   [IMPOSSIBLE_FLAG, "Impossible"],
   [8, "Corrected"],
   [16, "Split"],
+  [32, "Estimated"],
 ];
 
 /**

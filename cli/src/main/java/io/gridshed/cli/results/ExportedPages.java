@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExportedPages implements Closeable {
     /** The flags of a present reading, by the text of its {@code flags} column. */
-    private static final Map<String, Integer> READING_FLAGS = IntStream.range(0, 2 * ReadingFlags.SPLIT)
+    private static final Map<String, Integer> READING_FLAGS = IntStream.range(0, 2 * ReadingFlags.ESTIMATED)
             .filter(flags -> (flags & ReadingFlags.PRESENT) != 0)
             .boxed()
             .collect(Collectors.toMap(ResultText::formatReadingFlags, flags -> flags));

@@ -151,6 +151,9 @@ public final class ResultText {
         if ((flags & ReadingFlags.SPLIT) != 0) {
             names.add("split");
         }
+        if ((flags & ReadingFlags.ESTIMATED) != 0) {
+            names.add("estimated");
+        }
         return names.toString();
     }
 }

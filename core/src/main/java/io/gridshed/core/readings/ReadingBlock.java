@@ -83,7 +83,7 @@ public final class ReadingBlock {
         if (query.includesAppliedIndexes() && query.containsDevice(deviceIndex)) {
             int firstCell = getCell(deviceIndex, intervalOffset);
             for (int cell = firstCell; cell < firstCell + count; cell++) {
-                if (flags[cell] == 0) {
+                if (acceptsValue(cell, ReadingMarkers.isEstimate(appliedIndex))) {
                     appliedIndexes[cell] = appliedIndex;
                     readingsIndexes[cell] = readingsIndex;
                 }
@@ -119,17 +119,38 @@ public final class ReadingBlock {
         System.arraycopy(energyWattHours, cell, destination, 0, count);
     }
 
-    /** Adds an uploaded or imported reading. The first one counts; a later, different energy sets the conflict flag. */
+    /** Returns whether the next value of a reading would count: it is the first one, or the first that is not an estimate. */
+    public boolean acceptsValue(int deviceIndex, int intervalOffset, boolean isEstimate) {
+        return acceptsValue(getCell(deviceIndex, intervalOffset), isEstimate);
+    }
+
+    private boolean acceptsValue(int cell, boolean isEstimate) {
+        return flags[cell] == 0 || (!isEstimate && holdsEstimate(cell));
+    }
+
+    private boolean holdsEstimate(int cell) {
+        return (flags[cell] & ReadingFlags.ESTIMATED) != 0;
+    }
+
+    /** Adds an actual reading, uploaded or imported. The first one counts; a later, different energy sets the conflict flag. */
     public void addReading(int deviceIndex, int intervalOffset, int wattHours, int seconds, boolean isImpossible) {
+        addValue(deviceIndex, intervalOffset, wattHours, seconds, isImpossible ? ReadingFlags.IMPOSSIBLE : 0);
+    }
+
+    /** Adds an estimate or an actual reading. Of {@code valueFlags}, only {@code IMPOSSIBLE} and {@code ESTIMATED} apply. */
+    public void addValue(int deviceIndex, int intervalOffset, int wattHours, int seconds, int valueFlags) {
         if (!query.containsDevice(deviceIndex)) {
             return;
         }
         int cell = getCell(deviceIndex, intervalOffset);
-        if (flags[cell] == 0) {
+        boolean isEstimate = (valueFlags & ReadingFlags.ESTIMATED) != 0;
+        if (acceptsValue(cell, isEstimate)) {
             energyWattHours[cell] = wattHours;
             curtailedSeconds[cell] = (char) seconds;
-            flags[cell] = (byte) (ReadingFlags.PRESENT | (isImpossible ? ReadingFlags.IMPOSSIBLE : 0));
+            flags[cell] =
+                    (byte) (ReadingFlags.PRESENT | (valueFlags & (ReadingFlags.IMPOSSIBLE | ReadingFlags.ESTIMATED)));
         } else if ((flags[cell] & ReadingFlags.CORRECTED) == 0
+                && isEstimate == holdsEstimate(cell)
                 && (energyWattHours[cell] != wattHours
                         || (query.comparesCurtailedSeconds() && curtailedSeconds[cell] != seconds))) {
             flags[cell] |= (byte) ReadingFlags.CONFLICT;

@@ -17,6 +17,9 @@ public final class ReadingFlags {
     /** The value is an even share of a row that covers several intervals. */
     public static final int SPLIT = 16;
 
+    /** The value is an imported estimate, which the first actual value replaces. */
+    public static final int ESTIMATED = 32;
+
     private ReadingFlags() {}
 
     /** Returns whether a reading is present and possible. */

@@ -19,7 +19,14 @@ public final class ReadingMarkers {
     /** The reading belongs to the region that owned the device at the time, in milliseconds, that is added to this index. */
     private static final long FORMER_OWNER_INDEX = 1L << 49;
 
+    /** The reading is an imported estimate. This bit combines with the others. */
+    public static final long ESTIMATE_INDEX = 1L << 50;
+
     private ReadingMarkers() {}
+
+    public static boolean isEstimate(long appliedIndex) {
+        return (appliedIndex & ESTIMATE_INDEX) != 0;
+    }
 
     public static boolean isMarker(long appliedIndex) {
         return appliedIndex >= SPLIT_ROW_INDEX;
@@ -35,8 +42,8 @@ public final class ReadingMarkers {
 
     /** Assigns {@code reading} to the region that owned the device at {@code ownershipMillis}, less than a lease before it. */
     public static Reading markFormerOwner(Reading reading, long ownershipMillis) {
-        long splitBit = reading.appliedSequenceNumber().index() & SPLIT_ROW_INDEX;
-        return replaceIndex(reading, FORMER_OWNER_INDEX + splitBit + ownershipMillis);
+        long rowBits = reading.appliedSequenceNumber().index() & (SPLIT_ROW_INDEX | ESTIMATE_INDEX);
+        return replaceIndex(reading, FORMER_OWNER_INDEX + rowBits + ownershipMillis);
     }
 
     /** Returns the time at which a region must have owned the device to store and credit {@code reading}. */
@@ -46,7 +53,7 @@ public final class ReadingMarkers {
     }
 
     public static long getOwnershipMillis(long intervalStartMillis, long appliedIndex) {
-        long markedMillis = (appliedIndex & ~SPLIT_ROW_INDEX) - FORMER_OWNER_INDEX;
+        long markedMillis = (appliedIndex & ~(SPLIT_ROW_INDEX | ESTIMATE_INDEX)) - FORMER_OWNER_INDEX;
         return markedMillis < intervalStartMillis && markedMillis >= intervalStartMillis - MAX_LEASE_MILLIS
                 ? markedMillis
                 : intervalStartMillis;

@@ -37,7 +37,9 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         /** The method, holidays, event days or another parameter of the version differs. */
         PARAMETERS_CHANGED,
         /** The later version was computed with a newer definition of the methods. */
-        METHOD_VERSION_CHANGED;
+        METHOD_VERSION_CHANGED,
+        /** An actual value has replaced an estimate of the device. */
+        ESTIMATES_REPLACED;
 
         @Override
         public String toString() {
@@ -102,6 +104,10 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         }
         if (newFlags.contains(ResultFlag.CONFLICTING_READINGS)) {
             causes.add(Cause.READINGS_CONFLICTED);
+        }
+        if (before.flags().contains(ResultFlag.ESTIMATED_READINGS)
+                && (!after.flags().contains(ResultFlag.ESTIMATED_READINGS) || (hasOtherInputs && causes.isEmpty()))) {
+            causes.add(Cause.ESTIMATES_REPLACED);
         }
         if (newFlags.contains(ResultFlag.CORRECTED_READINGS)
                 || (hasOtherInputs && causes.isEmpty() && after.flags().contains(ResultFlag.CORRECTED_READINGS))) {

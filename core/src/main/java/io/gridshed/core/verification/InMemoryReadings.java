@@ -32,9 +32,10 @@ public final class InMemoryReadings implements ReadingLoader {
                     block = new ReadingBlock(new ReadingQuery(0, firstDeviceIndex, endDeviceIndex, 0, endMillis), 1);
                 }
                 int column = offsets[index] - intervals.start();
-                boolean isFirst = block.getFlags(device.deviceIndex(), column) == 0;
+                boolean isCounted = block.acceptsValue(
+                        device.deviceIndex(), column, (device.flags()[index] & ReadingFlags.ESTIMATED) != 0);
                 addReading(block, device.deviceIndex(), column, device.energyWh()[index], device.flags()[index]);
-                if (isFirst && (device.flags()[index] & ReadingFlags.SPLIT) != 0) {
+                if (isCounted && (device.flags()[index] & ReadingFlags.SPLIT) != 0) {
                     block.markSplit(device.deviceIndex(), column);
                 }
             }
@@ -47,10 +48,10 @@ public final class InMemoryReadings implements ReadingLoader {
             block.addCorrection(deviceIndex, column, wattHours);
             return;
         }
-        block.addReading(deviceIndex, column, wattHours, 0, (flags & ReadingFlags.IMPOSSIBLE) != 0);
+        block.addValue(deviceIndex, column, wattHours, 0, flags);
         if ((flags & ReadingFlags.CONFLICT) != 0) {
             // A second, different value is the only way to set the conflict flag of a block.
-            block.addReading(deviceIndex, column, ~wattHours, 0, false);
+            block.addValue(deviceIndex, column, ~wattHours, 0, flags);
         }
     }
 }

@@ -183,5 +183,8 @@ final class PageVerifier {
         if ((readingFlags & ReadingFlags.CORRECTED) != 0) {
             flags.add(ResultFlag.CORRECTED_READINGS);
         }
+        if ((readingFlags & ReadingFlags.ESTIMATED) != 0) {
+            flags.add(ResultFlag.ESTIMATED_READINGS);
+        }
     }
 }

@@ -31,7 +31,9 @@ public enum ResultFlag {
     /** The device has no meter: its readings are its running time multiplied by its enrolled rating. */
     ESTIMATED_FROM_RUNTIME,
     /** The window starts or ends with a share of a longer row, so the shed may lack what that row spreads beyond it. */
-    SPLIT_READINGS;
+    SPLIT_READINGS,
+    /** A reading of this row is an imported estimate. Its actual value restates the result. */
+    ESTIMATED_READINGS;
 
     private final String externalName = EnumNames.formatConstant(this);
 

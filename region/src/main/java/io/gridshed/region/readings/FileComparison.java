@@ -44,12 +44,16 @@ final class FileComparison {
 
     private record ReadKey(int deviceGroup, long partition) {}
 
-    private record AddedReading(int deviceIndex, long startMillis, int wattHours) {}
+    private record AddedReading(int deviceIndex, long startMillis, int wattHours, int flags) {}
 
     /** One row, which covers {@code run.getReadingsPerRow()} intervals from {@code blockOffset}. */
-    private record Row(FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, long wattHours) {
+    private record Row(
+            FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, long wattHours, boolean isEstimate) {
+        /** Returns 0 also for an estimate that this row replaces. */
         int getStoredFlags(int part) {
-            return stored.getFlags(run.deviceIndex(), blockOffset + part);
+            return stored.acceptsValue(run.deviceIndex(), blockOffset + part, isEstimate)
+                    ? 0
+                    : stored.getFlags(run.deviceIndex(), blockOffset + part);
         }
     }
 
@@ -105,7 +109,7 @@ final class FileComparison {
         for (AddedReading reading : sharedReadings.getOrDefault(key, List.of())) {
             if (reading.startMillis() >= query.startMillis() && reading.startMillis() < query.endMillis()) {
                 int offset = (int) grid.getInterval(reading.startMillis() - query.startMillis());
-                stored.addReading(reading.deviceIndex(), offset, reading.wattHours(), 0, /* isImpossible= */ false);
+                stored.addValue(reading.deviceIndex(), offset, reading.wattHours(), 0, reading.flags());
             }
         }
     }
@@ -136,7 +140,8 @@ final class FileComparison {
             for (int part = 0; part < run.getReadingsPerRow() && cursor.advanceReading(); part++) {
                 wattHours += cursor.getEnergyWattHours();
             }
-            var row = new Row(run, offset, stored, firstOffset + offset, wattHours);
+            var row = new Row(
+                    run, offset, stored, firstOffset + offset, wattHours, ReadingMarkers.isEstimate(cursor.getIndex()));
             if (!isPlausible(range, wattHours, run.getReadingsPerRow())) {
                 rejectImpossibleRow(row, range);
             } else if (isCorrection) {
@@ -172,17 +177,20 @@ final class FileComparison {
         long storedWattHours = 0;
         int missingCount = 0;
         boolean isStoredImpossible = false;
+        boolean isSuperseded = row.isEstimate();
         for (int part = 0; part < row.run().getReadingsPerRow(); part++) {
             if (row.getStoredFlags(part) == 0) {
                 missingCount++;
             } else {
                 storedWattHours += row.stored().getEnergyWattHours(row.run().deviceIndex(), row.blockOffset() + part);
                 isStoredImpossible |= !ReadingFlags.isUsable(row.getStoredFlags(part));
+                isSuperseded &= (row.getStoredFlags(part) & ReadingFlags.ESTIMATED) == 0;
             }
         }
         long remainingWattHours = row.wattHours() - storedWattHours;
-        boolean isConsistent =
-                missingCount == 0 ? remainingWattHours == 0 : isPlausible(range, remainingWattHours, missingCount);
+        boolean isConsistent = missingCount == 0
+                ? isSuperseded || remainingWattHours == 0
+                : isPlausible(range, remainingWattHours, missingCount);
         if (isStoredImpossible || !isConsistent) {
             recordConflict(row, storedWattHours, isStoredImpossible);
         } else if (missingCount == 0) {
@@ -243,13 +251,19 @@ final class FileComparison {
     /** Also adds the reading to the block, so that the later rows of the batch are compared with it. */
     private void addReading(BatchCollector collector, Row row, int part, long wattHours, boolean isSplit) {
         int deviceIndex = row.run().deviceIndex();
-        row.stored().addReading(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, /* isImpossible= */ false);
+        int flags = row.isEstimate() ? ReadingFlags.ESTIMATED : 0;
+        row.stored().addValue(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, flags);
         long startMillis = row.run().getStartMillis(row.readingOffset() + part);
         List<AddedReading> shared = sharedReadings.get(toReadKey(deviceIndex, startMillis));
         if (shared != null) {
-            shared.add(new AddedReading(deviceIndex, startMillis, (int) wattHours));
+            shared.add(new AddedReading(deviceIndex, startMillis, (int) wattHours, flags));
         }
-        collector.addReading(deviceIndex, startMillis, (int) wattHours, isSplit ? ReadingMarkers.SPLIT_ROW_INDEX : 0);
+        collector.addReading(
+                deviceIndex,
+                startMillis,
+                (int) wattHours,
+                (isSplit ? ReadingMarkers.SPLIT_ROW_INDEX : 0)
+                        | (row.isEstimate() ? ReadingMarkers.ESTIMATE_INDEX : 0));
     }
 
     private static final class BatchCollector {

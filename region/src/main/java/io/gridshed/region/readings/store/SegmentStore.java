@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
@@ -251,7 +252,8 @@ public final class SegmentStore implements ReadingStore {
         block.recordIndexes(run.deviceIndex, blockOffset, count, run.appliedIndex, run.logIndex);
         boolean isSplit =
                 ReadingMarkers.isSplitRow(run.appliedIndex) && block.getQuery().containsDevice(run.deviceIndex);
-        if (run.kind == ReadingRun.KIND_PLAUSIBLE && !isSplit) {
+        boolean isEstimate = ReadingMarkers.isEstimate(run.appliedIndex);
+        if (run.kind == ReadingRun.KIND_PLAUSIBLE && !isSplit && !isEstimate) {
             block.addReadings(
                     run.deviceIndex, blockOffset, run.energyWattHours, runOffset, count, run.curtailedSeconds);
             return;
@@ -260,16 +262,17 @@ public final class SegmentStore implements ReadingStore {
             int wattHours = run.energyWattHours[runOffset + i];
             boolean setsSplitValue = isSplit
                     && (run.kind == ReadingRun.KIND_CORRECTION
-                            || block.getFlags(run.deviceIndex, blockOffset + i) == 0);
+                            || block.acceptsValue(run.deviceIndex, blockOffset + i, isEstimate));
             if (run.kind == ReadingRun.KIND_CORRECTION) {
                 block.addCorrection(run.deviceIndex, blockOffset + i, wattHours);
             } else {
-                block.addReading(
+                block.addValue(
                         run.deviceIndex,
                         blockOffset + i,
                         wattHours,
                         run.curtailedSeconds,
-                        run.kind == ReadingRun.KIND_IMPOSSIBLE);
+                        (run.kind == ReadingRun.KIND_IMPOSSIBLE ? ReadingFlags.IMPOSSIBLE : 0)
+                                | (isEstimate ? ReadingFlags.ESTIMATED : 0));
             }
             if (setsSplitValue) {
                 block.markSplit(run.deviceIndex, blockOffset + i);

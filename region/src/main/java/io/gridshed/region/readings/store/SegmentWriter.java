@@ -3,6 +3,7 @@ package io.gridshed.region.readings.store;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -72,7 +73,10 @@ final class SegmentWriter implements Closeable {
         while (offsets.size() <= run.deviceIndex / Segment.DEVICES_PER_BLOCK) {
             finishBlock();
         }
-        int resentCount = run.kind == ReadingRun.KIND_CORRECTION ? 0 : recordFirstValues(run);
+        // An actual value that equals an estimate still replaces it, and so is not a resent one.
+        int resentCount = run.kind == ReadingRun.KIND_CORRECTION || ReadingMarkers.isEstimate(run.appliedIndex)
+                ? 0
+                : recordFirstValues(run);
         if (resentCount < run.readingCount) {
             codec.encodeRun(run, resentCount);
         }

@@ -14,6 +14,7 @@ import com.google.common.io.MoreFiles;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -53,7 +54,8 @@ class SegmentStoreTest {
 
     private record Value(int wattHours, int curtailedSeconds, int flags) {}
 
-    private record Write(long logIndex, Key key, int wattHours, int curtailedSeconds, boolean isCorrection) {}
+    private record Write(
+            long logIndex, Key key, int wattHours, int curtailedSeconds, boolean isCorrection, boolean isEstimate) {}
 
     /** Reads race flushes and merges, and must agree with a list of all writes at every cut. */
     @ParameterizedTest
@@ -199,8 +201,16 @@ class SegmentStoreTest {
             for (int interval = firstInterval; interval < endInterval; interval++) {
                 int wattHours = WATT_HOURS[random.nextInt(WATT_HOURS.length)];
                 int seconds = random.nextInt(8) == 0 ? 300 : 0;
-                chunk.tryAdd(toMillis(interval), wattHours, seconds, 1, random.nextInt(9) / 8);
-                writes.add(new Write(logIndex, new Key(device, interval), wattHours, seconds, isCorrection));
+                int status = random.nextInt(9);
+                boolean isEstimate = !isCorrection && status < 2;
+                chunk.tryAdd(
+                        toMillis(interval),
+                        wattHours,
+                        seconds,
+                        1,
+                        isEstimate ? ReadingMarkers.ESTIMATE_INDEX : status / 8);
+                writes.add(
+                        new Write(logIndex, new Key(device, interval), wattHours, seconds, isCorrection, isEstimate));
             }
             byte[] encoded = chunk.build().getEncoded();
             batch.addChunk(device, encoded, 0, encoded.length);
@@ -290,13 +300,17 @@ class SegmentStoreTest {
             int seconds = old == null ? 0 : old.curtailedSeconds();
             return new Value(write.wattHours(), seconds, ReadingFlags.PRESENT | ReadingFlags.CORRECTED);
         }
-        if (old == null) {
+        boolean isOldEstimate = old != null && (old.flags() & ReadingFlags.ESTIMATED) != 0;
+        if (old == null || (isOldEstimate && !write.isEstimate())) {
             int flag = Math.abs((long) write.wattHours()) > LIMIT_WATT_HOURS ? ReadingFlags.IMPOSSIBLE : 0;
-            return new Value(write.wattHours(), write.curtailedSeconds(), ReadingFlags.PRESENT | flag);
+            return new Value(
+                    write.wattHours(),
+                    write.curtailedSeconds(),
+                    ReadingFlags.PRESENT | flag | (write.isEstimate() ? ReadingFlags.ESTIMATED : 0));
         }
         boolean isEqual = old.wattHours() == write.wattHours()
                 && (!comparesCurtailedSeconds || old.curtailedSeconds() == write.curtailedSeconds());
-        return isEqual || (old.flags() & ReadingFlags.CORRECTED) != 0
+        return isEqual || write.isEstimate() != isOldEstimate || (old.flags() & ReadingFlags.CORRECTED) != 0
                 ? old
                 : new Value(old.wattHours(), old.curtailedSeconds(), old.flags() | ReadingFlags.CONFLICT);
     }
