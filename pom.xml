@@ -13,6 +13,7 @@
     <module>agent</module>
     <module>core</module>
     <module>replication</module>
+    <module>migration</module>
     <module>client</module>
     <module>console</module>
     <module>server-common</module>

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.gridshed</groupId>
+      <artifactId>gridshed-migration</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.gridshed</groupId>
       <artifactId>gridshed-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

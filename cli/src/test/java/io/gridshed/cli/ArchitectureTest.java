@@ -27,6 +27,7 @@ class ArchitectureTest {
             "agent",
             "core",
             "replication",
+            "migration",
             "client",
             "server",
             "gateway",

@@ -27,6 +27,27 @@ public interface StateMachine {
      */
     void restoreSnapshot(Path directory) throws IOException;
 
+    /**
+     * Returns whether the log may still be that of an earlier release. Meanwhile the replica is not ready, and proposes
+     * only the entry of {@link #prepareCheckpoint}. Any thread may call this.
+     */
+    default boolean isMigrationPending() {
+        return false;
+    }
+
+    /**
+     * Converts the state so far, or throws, and returns the entry that ends the pending migration. The log calls this
+     * once it has caught up, concurrently with the other methods.
+     */
+    default byte[] prepareCheckpoint() {
+        throw new IllegalStateException("No migration is pending");
+    }
+
+    /** Returns whether the log should take a snapshot without waiting for its schedule. */
+    default boolean isSnapshotRequired() {
+        return false;
+    }
+
     /** State captured at one index, unaffected by later entries. */
     @FunctionalInterface
     interface Snapshot {

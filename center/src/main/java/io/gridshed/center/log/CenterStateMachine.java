@@ -1,5 +1,6 @@
 package io.gridshed.center.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -10,16 +11,12 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.task.TimedWaiter;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.Condition;
@@ -32,7 +29,6 @@ import java.util.stream.Stream;
 /** Runs a {@link CenterState} under a lock, and wakes the threads that wait for it to change. */
 public final class CenterStateMachine implements StateMachine {
     private static final String SNAPSHOT_FILE_NAME = "center.pb";
-    private static final int BUFFER_BYTES = 1 << 20;
 
     private final ResultVersionChains resultVersions;
     private final ReentrantLock lock = new ReentrantLock();
@@ -70,30 +66,20 @@ public final class CenterStateMachine implements StateMachine {
     @Override
     public Snapshot captureSnapshot() {
         Stream<SnapshotRecord> records = readState(CenterState::captureSnapshot);
-        return directory -> {
-            try (var output = new BufferedOutputStream(
-                    Files.newOutputStream(directory.resolve(SNAPSHOT_FILE_NAME)), BUFFER_BYTES)) {
-                for (Iterator<SnapshotRecord> iterator = records.iterator(); iterator.hasNext(); ) {
-                    iterator.next().writeDelimitedTo(output);
-                }
-            }
-        };
+        return directory -> MessageFiles.writeMessages(directory.resolve(SNAPSHOT_FILE_NAME), records);
     }
 
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
         var restored = createState();
-        Path file = directory.resolve(SNAPSHOT_FILE_NAME);
-        try (var input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+        MessageFiles.readMessages(directory.resolve(SNAPSHOT_FILE_NAME), SnapshotRecord.parser(), records -> {
             SnapshotRecord record;
             do {
-                record = SnapshotRecord.parseDelimitedFrom(input);
-                if (record == null) {
-                    throw new EOFException(file + " ends before its last record");
-                }
+                checkArgument(records.hasNext(), "The snapshot ends before its last record");
+                record = records.next();
                 restored.restoreRecord(record);
             } while (!record.hasResultVersions());
-        }
+        });
         readState(_ -> {
             conditionsByRequestId.values().forEach(Condition::signalAll);
             state = restored;

@@ -7,17 +7,12 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
-import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
-import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.SystemTimeSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestRunnerTest {
     private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
@@ -26,12 +21,9 @@ class RequestRunnerTest {
             CenterReplica.createReplica(stateMachine, log, SystemTimeSource.INSTANCE, List.of("north"));
     private final RequestRunner runner = new RequestRunner(replica);
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void replaysADecisionOnlyToItsPrincipal(boolean isFromVersion3) {
-        int formatVersion = isFromVersion3 ? 3 : CenterState.FORMAT.currentVersion();
-        var firstRunner = new RequestRunner(replica, request -> appendRequest(formatVersion, request));
-        Decision first = commitReason(firstRunner, new Caller("nurse", "key", "t-1"), "ventilator");
+    @Test
+    void replaysADecisionOnlyToItsPrincipal() {
+        Decision first = commitReason(runner, new Caller("nurse", "key", "t-1"), "ventilator");
 
         Caller other = new Caller("dispatcher", "key", "t-2");
         assertThat(captureProblem(() -> commitReason(runner, other, "ventilator")))
@@ -56,15 +48,6 @@ class RequestRunnerTest {
 
     private static Decision commitReason(RequestRunner runner, Caller caller, String reason) {
         return runner.commitRequest(caller, "add_exemption", reason, request -> request.setIsRepeatable(true));
-    }
-
-    private Decision appendRequest(int formatVersion, OperatorRequest request) {
-        CenterEntry entry = CenterEntry.newBuilder()
-                .setFormatVersion(formatVersion)
-                .setRequest(request)
-                .build();
-        return CenterReplica.parseDecision(
-                log.appendEntry(entry.toByteArray()).join().result());
     }
 
     private static Problem captureProblem(Runnable request) {

@@ -20,6 +20,7 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -108,8 +109,11 @@ final class BackupRestorer {
     private void restoreCell(String region) throws IOException {
         var state = new RegionStateMachine();
         var control = new ControlStateMachine(state);
-        long lastIndex =
-                loadArchive(BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL), control) + 1;
+        long lastIndex = loadArchive(
+                        BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL),
+                        LogKind.CONTROL,
+                        control)
+                + 1;
         long backupMillis = manifest.startedAt().toEpochMilli();
         manifest.findArchive(region, LogKind.CONTROL)
                 .map(BackupManifest.Archive::unreachedSince)
@@ -133,6 +137,7 @@ final class BackupRestorer {
                     isRestored
                             ? BackupManifest.getArchiveFile(backupDirectory, region, LogKind.CONTROL)
                             : downloadCell(region),
+                    LogKind.CONTROL,
                     new ControlStateMachine(state));
             if (!isRestored && state.getEpoch() > 0 && !state.isDispatchEnabled()) {
                 throw new IOException("The rebuild of region=" + region + " was interrupted. Restore that region too.");
@@ -141,7 +146,9 @@ final class BackupRestorer {
         }
         var center = new CenterStateMachine(new ResultVersionChains());
         long lastIndex = loadArchive(
-                BackupManifest.getArchiveFile(backupDirectory, ClusterConfig.CENTER, LogKind.CENTER), center);
+                BackupManifest.getArchiveFile(backupDirectory, ClusterConfig.CENTER, LogKind.CENTER),
+                LogKind.CENTER,
+                center);
         center.recoverFromCells(
                 cells,
                 restoredSites,
@@ -169,10 +176,10 @@ final class BackupRestorer {
         }
     }
 
-    private long loadArchive(Path archive, StateMachine stateMachine) throws IOException {
+    private long loadArchive(Path archive, LogKind kind, StateMachine stateMachine) throws IOException {
         Path directory = Files.createTempDirectory(stagingDirectory, "snapshot");
         long lastIndex = extractArchive(archive, directory);
-        stateMachine.restoreSnapshot(directory);
+        LogMigrations.restoreSnapshot(kind, stateMachine, directory, stagingDirectory);
         return lastIndex;
     }
 

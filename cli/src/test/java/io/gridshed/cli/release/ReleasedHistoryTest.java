@@ -7,13 +7,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Message;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.proto.CenterEntry;
-import io.gridshed.core.center.proto.RequestBatch;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.LogMigrations;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,11 +33,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedHistoryTest {
     private record RecordedEntry(long index, byte[] content, byte[] result) {}
 
-    /** @param upgradeEntry an entry of the current format that requests nothing */
-    private record Replica(StateMachine stateMachine, Message upgradeEntry, Supplier<List<Message>> state) {}
+    private record Replica(StateMachine stateMachine, Supplier<List<Message>> state) {}
+
+    @TempDir
+    static Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f"})
+    @ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c"})
     void reachesOneStateFromEverySnapshotOfTheRelease(String release) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + "-histories.zip"))) {
             List<Path> histories = MoreFiles.listFiles(archive.getPath("/"));
@@ -78,7 +80,7 @@ class ReleasedHistoryTest {
         }
         replica.stateMachine()
                 .applyEntry(
-                        entries.getLast().index() + 1, replica.upgradeEntry().toByteArray());
+                        entries.getLast().index() + 1, replica.stateMachine().prepareCheckpoint());
         return replica.state().get();
     }
 
@@ -86,21 +88,14 @@ class ReleasedHistoryTest {
         if (history.toString().endsWith("center")) {
             var center = new CenterStateMachine(new ResultVersionChains());
             return new Replica(
-                    center,
-                    CenterEntry.newBuilder()
-                            .setFormatVersion(CenterState.FORMAT.currentVersion())
-                            .setRequestBatch(RequestBatch.getDefaultInstance())
-                            .build(),
+                    LogMigrations.wrapStateMachine(LogKind.CENTER, center, directory),
                     () -> center.readState(CenterState::captureSnapshot)
                             .flatMap(SnapshotDigest::normalizeMessage)
                             .toList());
         }
         var region = new RegionStateMachine();
         return new Replica(
-                new ControlStateMachine(region),
-                RegionStateMachine.createEntry(1)
-                        .setAdvanceTime(AdvanceTimeEntry.getDefaultInstance())
-                        .build(),
+                LogMigrations.wrapStateMachine(LogKind.CONTROL, new ControlStateMachine(region), directory),
                 () -> region.captureSnapshot()
                         .flatMap(SnapshotDigest::normalizeMessage)
                         .toList());

@@ -42,7 +42,7 @@ import org.roaringbitmap.RoaringBitmap;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 1, 4);
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, 5);
     public static final String CENTER_SITE = "center";
 
     static final String RESTORE_ACTION = "restore_backup";
@@ -59,9 +59,6 @@ public final class CenterState {
     private final PolicyTable policies = new PolicyTable(cells, outbox);
     private final RestrictionCoverage coverage;
     private final RegistryMessages messages;
-
-    /** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
-    private int entryVersion = FORMAT.currentVersion();
 
     /** The time of the last entry whose proposer had checked its clock against a region. */
     private long checkedTimeMillis;
@@ -83,8 +80,8 @@ public final class CenterState {
         auditLog = new AuditLog(store);
         coverage = new RestrictionCoverage(directory, store);
         messages = new RegistryMessages(directory, coverage);
-        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage, () -> entryVersion);
-        enrollment = new Enrollment(directory, cells, outbox, coverage, () -> entryVersion);
+        restrictions = new RestrictionTable(directory, cells, outbox, events, coverage);
+        enrollment = new Enrollment(directory, cells, outbox, coverage);
     }
 
     public EventTable getEvents() {
@@ -135,10 +132,9 @@ public final class CenterState {
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
         FORMAT.checkVersion(entry.getFormatVersion());
-        entryVersion = entry.getFormatVersion();
         entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
-        if (entryVersion >= 4 && !entry.getIsTimeUnchecked()) {
+        if (!entry.getIsTimeUnchecked()) {
             checkedTimeMillis = nowMillis;
         }
         earliestMillis = entry.getIsTimeUnchecked() ? limitToCheckedTime(nowMillis) : nowMillis;
@@ -160,8 +156,7 @@ public final class CenterState {
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
-            case MERGE_LOCAL_ACTION ->
-                new LocalActionMerger(this, entryVersion).mergeAction(entry.getMergeLocalAction());
+            case MERGE_LOCAL_ACTION -> new LocalActionMerger(this).mergeAction(entry.getMergeLocalAction());
             case RECORD_ROLLBACK -> recordRollback(entry.getRecordRollback(), nowMillis);
             case CONTENT_NOT_SET -> throw new IllegalStateException("The center entry has no known content");
         }
@@ -232,7 +227,6 @@ public final class CenterState {
      */
     public void recoverFromCells(
             Map<String, RegionStateMachine> cellStates, Set<String> lostRegions, long nowMillis, String auditDetail) {
-        entryVersion = FORMAT.currentVersion();
         cellStates.keySet().forEach(this::addRegion);
         new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates, lostRegions);
         auditLog.appendRecord(AuditRecord.newBuilder()
@@ -272,13 +266,12 @@ public final class CenterState {
             return Decision.newBuilder().setIsTokenRevoked(true).build();
         }
         Decision outcome = request.hasOpenadrChange()
-                ? openAdr.applyChange(
-                        request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis, entryVersion)
+                ? openAdr.applyChange(request.getOpenadrChange(), () -> applyOperation(request, nowMillis), nowMillis)
                 : applyOperation(request, nowMillis);
         Decision decision = outcome.toBuilder()
                 .setRequestId(request.getRequestId())
                 .setFingerprint(request.getFingerprint())
-                .setPrincipal(entryVersion >= 4 ? request.getPrincipal() : "")
+                .setPrincipal(request.getPrincipal())
                 .setSubjectDevices(encodeSubjectDevices(request))
                 .build();
         // Any other action has a random key that no client knows, so it is never replayed.
@@ -288,9 +281,7 @@ public final class CenterState {
             decisions.putRecord(decision);
         }
         List<OpenAdrObject> changedObjects = openAdr.drainChangedObjects();
-        if (entryVersion >= 4) {
-            new RecoveryRecords(this, nowMillis).sendRecords(request, decision, changedObjects);
-        }
+        new RecoveryRecords(this, nowMillis).sendRecords(request, decision, changedObjects);
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setTimeMillis(nowMillis)
                 .setSite(CENTER_SITE)
@@ -307,7 +298,7 @@ public final class CenterState {
                 directory.findDevices(request.getSubjectDeviceIdsList()),
                 directory.findDevices(request.getReleaseDevices().getDeviceIdsList()),
                 directory.findDevices(request.getRotateKeys().getDeviceIdsList()));
-        return entryVersion < 4 || devices.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(devices);
+        return devices.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(devices);
     }
 
     private Decision applyOperation(OperatorRequest request, long nowMillis) {
@@ -321,10 +312,8 @@ public final class CenterState {
                         request.getAmendEvent(),
                         !request.hasOpenadrChange(),
                         selectAmendTime(request.getAmendEvent(), nowMillis),
-                        earliestMillis,
-                        entryVersion);
-            case CANCEL_EVENTS ->
-                openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis, entryVersion);
+                        earliestMillis);
+            case CANCEL_EVENTS -> openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis);
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(
                         requestId,
@@ -371,37 +360,27 @@ public final class CenterState {
                     "cell_id=%s already serves region=%s".formatted(cell.getCellId(), region));
         }
         cells.assignCell(cell, /* isRebuild= */ true);
-        if (entryVersion >= 4) {
-            cells.putCell(cells.getCell(region).toBuilder()
-                    .setRebuildSequence(outbox.getLastSequence())
-                    .setRebuildMillis(nowMillis)
-                    .build());
-        }
+        cells.putCell(cells.getCell(region).toBuilder()
+                .setRebuildSequence(outbox.getLastSequence())
+                .setRebuildMillis(nowMillis)
+                .build());
         outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
         policies.sendAllPolicies(region);
         enrollment.sendAllDevices(region, nowMillis);
-        if (entryVersion >= 4) {
-            // Before the cell serves devices, or it would redirect one that still holds a command of the lost cell.
-            enrollment.sendDepartures(region, nowMillis);
-        }
+        // Before the cell serves devices, or it would redirect one that still holds a command of the lost cell.
+        enrollment.sendDepartures(region, nowMillis);
         restrictions.sendAllRestrictions(region);
         FinishRebuild.Builder finish = FinishRebuild.newBuilder()
                 .putAllListedResultVersions(cell.getListedResultVersionsMap())
                 .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis));
-        if (entryVersion >= 4) {
-            finish.putAllPastEvents(EventReconciliation.findPastEvents(events, region, nowMillis));
-        }
+        finish.putAllPastEvents(EventReconciliation.findPastEvents(events, region, nowMillis));
         if (cell.hasEarlierResults()) {
             finish.setEarlierResults(describeEarlierResults(cell, nowMillis));
         }
         outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
-        if (entryVersion >= 4) {
-            new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
-        }
+        new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
         enrollment.sendAllRedirects(region, requestId);
-        if (entryVersion > 1) {
-            events.recordLostCell(region);
-        }
+        events.recordLostCell(region);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
     }
@@ -413,14 +392,12 @@ public final class CenterState {
         for (EventRecord event : events.listEvents()) {
             if (event.containsShares(cell.getRegion())) {
                 results.putListedPeriods(event.getEventId(), TimePeriod.getDefaultInstance());
-                if (entryVersion >= 4) {
-                    results.putPlannedPeriods(
-                            event.getEventId(),
-                            TimePeriod.newBuilder()
-                                    .setStartMillis(event.getStartMillis())
-                                    .setEndMillis(event.getEndMillis())
-                                    .build());
-                }
+                results.putPlannedPeriods(
+                        event.getEventId(),
+                        TimePeriod.newBuilder()
+                                .setStartMillis(event.getStartMillis())
+                                .setEndMillis(event.getEndMillis())
+                                .build());
             }
         }
         return results.putAllListedPeriods(cell.getEarlierResults().getListedPeriodsMap())
@@ -460,7 +437,7 @@ public final class CenterState {
     }
 
     private boolean isRolledBack(String region) {
-        return entryVersion >= 4 && cells.getCell(region).getRollback() == Rollback.ROLLBACK_CELL;
+        return cells.getCell(region).getRollback() == Rollback.ROLLBACK_CELL;
     }
 
     private CreateEvent excludeRolledBackCells(CreateEvent request) {

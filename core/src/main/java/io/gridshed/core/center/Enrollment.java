@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -58,7 +57,6 @@ final class Enrollment {
     private final CellTable cells;
     private final Outbox outbox;
     private final RestrictionCoverage coverage;
-    private final IntSupplier entryVersion;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
     private final MoveHistory moves = new MoveHistory();
@@ -66,18 +64,11 @@ final class Enrollment {
     /** By region: every device that was ever released from it, and may still have its nodes as bootstrap nodes. */
     private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
 
-    /** @param entryVersion the format version of the entry that is being applied */
-    Enrollment(
-            DeviceDirectory directory,
-            CellTable cells,
-            Outbox outbox,
-            RestrictionCoverage coverage,
-            IntSupplier entryVersion) {
+    Enrollment(DeviceDirectory directory, CellTable cells, Outbox outbox, RestrictionCoverage coverage) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.coverage = coverage;
-        this.entryVersion = entryVersion;
     }
 
     /** Skips the rows that a change since the check of the file has made invalid, and then returns a refusal that names them. */
@@ -108,7 +99,7 @@ final class Enrollment {
             DeviceRecord merged = retainFields(device, earlier, batch.getRetainedFieldsList());
             if ((!finalRegion.isEmpty() && !finalRegion.equals(region))
                     || hasEmptyComfortRange(merged)
-                    || (entryVersion.getAsInt() >= 4 && retainsLimitOfOtherType(earlier, merged, batch))) {
+                    || retainsLimitOfOtherType(earlier, merged, batch)) {
                 skippedIds.add(device.getDeviceId());
                 continue;
             }
@@ -118,9 +109,7 @@ final class Enrollment {
             }
             earlierRecords.put(index, earlier);
             directory.updateAttributes(index, merged);
-            if (entryVersion.getAsInt() >= 4
-                    && finalRegion.isEmpty()
-                    && directory.getKeyGeneration(index) < batch.getMinKeyGeneration()) {
+            if (finalRegion.isEmpty() && directory.getKeyGeneration(index) < batch.getMinKeyGeneration()) {
                 // No request can rotate a removed device's key, whose secret may have leaked.
                 directory.incrementKeyGeneration(index, batch.getMinKeyGeneration());
             }
@@ -139,9 +128,7 @@ final class Enrollment {
                 "",
                 directory.findDevices(
                         Lists.transform(returning, record -> record.getDevice().getDeviceId())));
-        if (entryVersion.getAsInt() >= 4) {
-            updateReleasingAndFormerRegions(batch.getRequestId(), outdatedInFormerRegions);
-        }
+        updateReleasingAndFormerRegions(batch.getRequestId(), outdatedInFormerRegions);
         return skippedIds.isEmpty()
                 ? Decision.getDefaultInstance()
                 : Decisions.refuseAsConflict(
@@ -163,9 +150,7 @@ final class Enrollment {
             if (source.equals(destination)) {
                 // An earlier move to this region may still be undelivered, so this request queues behind it.
                 sendEnrollment(source, requestId, directory.findDevices(sourceIds));
-                if (entryVersion.getAsInt() >= 4) {
-                    redirectFromEarlierRegions(directory.findDevices(sourceIds), source, destination);
-                }
+                redirectFromEarlierRegions(directory.findDevices(sourceIds), source, destination);
                 return;
             }
             for (int index : directory.findDevices(sourceIds)) {
@@ -191,9 +176,7 @@ final class Enrollment {
         items.stream()
                 .filter(item -> item.getChange().hasReleaseDevices())
                 .forEach(item -> completeRelease(item, recordsById, nowMillis));
-        if (entryVersion.getAsInt() >= 4) {
-            items.stream().filter(OutboxItem::hasAdoption).forEach(this::completeAdoption);
-        }
+        items.stream().filter(OutboxItem::hasAdoption).forEach(this::completeAdoption);
     }
 
     /** Until the destination has a device, only the source can release it, so earlier regions still send it there. */
@@ -299,21 +282,11 @@ final class Enrollment {
                 .filter(move -> owned.contains(
                         directory.findDeviceIndex(move.getDevice().getDeviceId())))
                 .toList();
-        if (entryVersion.getAsInt() >= 4) {
-            sendHistories(
-                    region,
-                    directory.findDevices(
-                            Lists.transform(lastMoves, move -> move.getDevice().getDeviceId())),
-                    nowMillis);
-            return;
-        }
-        for (List<TransferRecord> chunk : Lists.partition(lastMoves, Outbox.MAX_DEVICE_COUNT)) {
-            outbox.addChange(
-                    region,
-                    "",
-                    RegistryChange.newBuilder()
-                            .setRestoreAdoptions(AdoptDevices.newBuilder().addAllRecords(chunk)));
-        }
+        sendHistories(
+                region,
+                directory.findDevices(
+                        Lists.transform(lastMoves, move -> move.getDevice().getDeviceId())),
+                nowMillis);
     }
 
     MoveHistory getMoves() {
@@ -409,7 +382,7 @@ final class Enrollment {
             RoaringBitmap former = Bitmaps.filterBitmap(
                     RoaringBitmap.and(departed, devices),
                     index -> !directory.getRegion(index).equals(region));
-            if (entryVersion.getAsInt() > 1 && !former.isEmpty()) {
+            if (!former.isEmpty()) {
                 sendRedirects(region, requestId, former);
                 regions.add(region);
             }
@@ -531,7 +504,7 @@ final class Enrollment {
 
     /** A change of a record alters neither the restrictions that cover the device, nor an item committed before it. */
     private void preserveEarlierRecords(Map<Integer, DeviceRecord> earlierRecords) {
-        if (entryVersion.getAsInt() > 1 && !earlierRecords.isEmpty()) {
+        if (!earlierRecords.isEmpty()) {
             coverage.retainHomeCoverage(earlierRecords);
             outbox.preserveRecords(earlierRecords);
         }
@@ -565,29 +538,18 @@ final class Enrollment {
             return;
         }
         // Reserved for the releases of a source that is rebuilt later.
-        long releaseEpoch = entryVersion.getAsInt() >= 4 ? cells.drawEpoch() : 0;
+        long releaseEpoch = cells.drawEpoch();
         AdoptDevices.Builder adoption = AdoptDevices.newBuilder().setEpoch(cells.drawEpoch());
         for (TransferRecord record : records) {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
             directory.setOwner(index, region);
             String source = record.getSourceRegion();
-            if (entryVersion.getAsInt() > 1
-                    && !source.isEmpty()
-                    && (entryVersion.getAsInt() >= 4 || !source.equals(region))) {
+            if (!source.isEmpty()) {
                 TransferRecord move = MoveHistory.createMove(
                         directory.getDeviceId(index), source, record.getTransferMillis(), releaseEpoch);
-                if (entryVersion.getAsInt() >= 4) {
-                    moves.appendMove(move);
-                } else {
-                    moves.replaceMoves(move);
-                }
+                moves.appendMove(move);
             }
-            adoption.addRecords(
-                    entryVersion.getAsInt() > 1
-                            ? record.toBuilder()
-                                    .setDevice(directory.getRecord(index))
-                                    .build()
-                            : record);
+            adoption.addRecords(record.toBuilder().setDevice(directory.getRecord(index)));
         }
         outbox.addItem(region, requestId, OutboxItem.newBuilder().setAdoption(adoption));
     }

@@ -223,13 +223,8 @@ public final class EventTable {
                 .build();
     }
 
-    /**
-     * @param earliestMillis a time that has passed, even if {@code nowMillis} is from a clock that is ahead
-     * @param isReversible false for an entry of format version 1, whose values stay even if every region refuses them
-     * @param assignsIncrease false for an entry before format version 4, which never raises a share of 0
-     */
-    Decision amendEvent(
-            AmendEvent request, long nowMillis, long earliestMillis, boolean isReversible, boolean assignsIncrease) {
+    /** @param earliestMillis a time that has passed, even if {@code nowMillis} is from a clock that is ahead */
+    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis) {
         EventRecord current = events.get(request.getEventId());
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -265,23 +260,20 @@ public final class EventTable {
         if (refusal.isPresent()) {
             return refusal.get();
         }
-        if (isReversible) {
-            RefusedAmends.saveValues(current, event);
-        }
-        computeAmendedShares(current, openShares, event.getTargetWatts(), assignsIncrease)
+        RefusedAmends.saveValues(current, event);
+        computeAmendedShares(current, openShares, event.getTargetWatts())
                 .forEach((region, watts) -> reviseShare(current, event, region, watts));
         return Decision.newBuilder().addEvents(putEvent(event.build())).build();
     }
 
     private static Map<String, Long> computeAmendedShares(
-            EventRecord current, Map<String, Share> openShares, long targetWatts, boolean assignsIncrease) {
+            EventRecord current, Map<String, Share> openShares, long targetWatts) {
         // In a replacement, regions that are cut off or have cancelled may have kept the whole target. Scaling would
         // give them the whole increase, so the other regions get it, in equal parts.
         long increaseWatts = targetWatts - current.getTargetWatts();
         Map<String, Share> confirmedShares = Maps.filterValues(openShares, share -> share.getDeliveredRevision() > 0);
         Map<String, Share> recipients = confirmedShares.isEmpty() ? openShares : confirmedShares;
-        if (assignsIncrease
-                && increaseWatts > 0
+        if (increaseWatts > 0
                 && current.getReplacedEventIdsCount() > 0
                 && recipients.values().stream().allMatch(share -> share.getWatts() == 0)) {
             Map<String, Long> shares = new TreeMap<>(Maps.transformValues(openShares, Share::getWatts));

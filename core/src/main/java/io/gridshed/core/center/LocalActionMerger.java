@@ -11,11 +11,9 @@ import io.gridshed.core.region.proto.Restriction;
 /** Merges the actions that operators took at a region's own API, each once and in order. */
 final class LocalActionMerger {
     private final CenterState center;
-    private final int entryVersion;
 
-    LocalActionMerger(CenterState center, int entryVersion) {
+    LocalActionMerger(CenterState center) {
         this.center = center;
-        this.entryVersion = entryVersion;
     }
 
     void mergeAction(MergeLocalAction merge) {
@@ -46,15 +44,14 @@ final class LocalActionMerger {
         String reason = record.getAction().hasAddRestriction()
                 ? record.getAction().getAddRestriction().getReason()
                 : record.getAction().getReason();
-        if (entryVersion >= 4 && !reason.isEmpty()) {
+        if (!reason.isEmpty()) {
             audit.setDetail(audit.getDetail() + AuditLog.REASON_SEPARATOR + reason);
         }
         // A cell that was restored from a backup lists the actions of its predecessor again.
-        if (!center.getAuditLog().containsAction(audit)) {
-            center.getAuditLog().appendRecord(audit);
-        } else if (entryVersion > 1) {
+        if (center.getAuditLog().containsAction(audit)) {
             return;
         }
+        center.getAuditLog().appendRecord(audit);
         LocalAction action = record.getAction();
         RestrictionTable restrictions = center.getRestrictions();
         switch (action.getActionCase()) {
@@ -83,7 +80,7 @@ final class LocalActionMerger {
     private void mergeCancel(String region, LocalAuditRecord record) {
         LocalCancel cancel = record.getAction().getCancel();
         EventTable events = center.getEvents();
-        long hardEndMillis = entryVersion > 1 ? record.getTimeMillis() + cancel.getRampMillis() : 0;
+        long hardEndMillis = record.getTimeMillis() + cancel.getRampMillis();
         cancel.getEventIdsList().forEach(eventId -> events.recordLocalCancel(eventId, region, hardEndMillis));
         for (int index = 0; index < record.getCancelledRevisionsCount(); index++) {
             events.recordAppliedRevision(cancel.getEventIds(index), region, record.getCancelledRevisions(index));

@@ -42,12 +42,6 @@ final class MoveHistory {
         getMoves(move).add(move);
     }
 
-    /** Makes {@code move} the device's only one, as entries before format version 4 did. */
-    void replaceMoves(TransferRecord move) {
-        getMoves(move).clear();
-        appendMove(move);
-    }
-
     /** Adds a move that a cell has reported, unless it is known. */
     void insertMove(TransferRecord move) {
         List<TransferRecord> moves = getMoves(move);

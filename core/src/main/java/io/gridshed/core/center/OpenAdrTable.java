@@ -26,9 +26,6 @@ import java.util.stream.Stream;
 public final class OpenAdrTable {
     static final long MAX_TOTAL_REPORT_LENGTH = 64 << 20;
 
-    /** From this entry version on, an operator's cancels and amends are recorded in the OpenADR event. */
-    private static final int OPERATOR_TRACKING_VERSION = 4;
-
     private final Map<String, OpenAdrObject> objects = new LinkedHashMap<>();
     private final EventTable events;
 
@@ -49,7 +46,7 @@ public final class OpenAdrTable {
     }
 
     /** Applies {@code operation} and {@code change} if both are accepted, and otherwise neither. */
-    Decision applyChange(OpenAdrChange change, Supplier<Decision> operation, long nowMillis, int entryVersion) {
+    Decision applyChange(OpenAdrChange change, Supplier<Decision> operation, long nowMillis) {
         Decision decision = findConflict(change.getObject())
                 .map(Decisions::refuseAsConflict)
                 .orElseGet(operation);
@@ -57,20 +54,9 @@ public final class OpenAdrTable {
             return decision;
         }
         changeObject(change.getObject());
-        Decision.Builder result = decision.toBuilder();
-        if (entryVersion >= OPERATOR_TRACKING_VERSION) {
-            return result.addAllEvents(
-                            cancelEach(change.getCancelledEventIdsList(), change.getCancelRampMillis(), nowMillis))
-                    .build();
-        }
-        for (String eventId : change.getCancelledEventIdsList()) {
-            CancelEvents cancel = CancelEvents.newBuilder()
-                    .setEventId(eventId)
-                    .setRampMillis(change.getCancelRampMillis())
-                    .build();
-            result.addAllEvents(events.cancelEvents(cancel, nowMillis).getEventsList());
-        }
-        return result.build();
+        return decision.toBuilder()
+                .addAllEvents(cancelEach(change.getCancelledEventIdsList(), change.getCancelRampMillis(), nowMillis))
+                .build();
     }
 
     /**
@@ -78,10 +64,10 @@ public final class OpenAdrTable {
      *
      * @param earliestMillis a lower bound of the present time, which decides what is over
      */
-    Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis, int entryVersion) {
+    Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis) {
         String namedId = request.getEventId();
         Optional<EventRecord> named = events.findEvent(namedId);
-        if (entryVersion < OPERATOR_TRACKING_VERSION || (!namedId.isEmpty() && named.isEmpty())) {
+        if (!namedId.isEmpty() && named.isEmpty()) {
             return events.cancelEvents(request, nowMillis);
         }
         Set<String> selectedIds = new LinkedHashSet<>();
@@ -131,13 +117,9 @@ public final class OpenAdrTable {
     }
 
     /** Applies an amend, and records when an operator's amend overrides the present step of an OpenADR event. */
-    Decision amendEvent(
-            AmendEvent request, boolean isByOperator, long nowMillis, long earliestMillis, int entryVersion) {
-        Decision decision = events.amendEvent(request, nowMillis, earliestMillis, entryVersion > 1, entryVersion >= 4);
-        if (entryVersion >= OPERATOR_TRACKING_VERSION
-                && isByOperator
-                && !decision.hasRefusal()
-                && (request.hasTargetWatts() || request.hasEndMillis())) {
+    Decision amendEvent(AmendEvent request, boolean isByOperator, long nowMillis, long earliestMillis) {
+        Decision decision = events.amendEvent(request, nowMillis, earliestMillis);
+        if (isByOperator && !decision.hasRefusal() && (request.hasTargetWatts() || request.hasEndMillis())) {
             EventRecord amended = decision.getEvents(0);
             long effectiveMillis = Math.max(nowMillis, amended.getStartMillis());
             findObject(OpenAdrObject.Type.TYPE_EVENT, getFirstEventId(amended))

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -34,22 +33,18 @@ public final class RestrictionTable {
     private final Outbox outbox;
     private final EventTable events;
     private final RestrictionCoverage coverage;
-    private final IntSupplier entryVersion;
 
-    /** @param entryVersion the format version of the entry that is being applied */
     RestrictionTable(
             DeviceDirectory directory,
             CellTable cells,
             Outbox outbox,
             EventTable events,
-            RestrictionCoverage coverage,
-            IntSupplier entryVersion) {
+            RestrictionCoverage coverage) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;
         this.events = events;
         this.coverage = coverage;
-        this.entryVersion = entryVersion;
     }
 
     public Optional<RestrictionRecord> findRestriction(String restrictionId) {
@@ -115,16 +110,12 @@ public final class RestrictionTable {
                     .addAllHomeIds(IdLists.subtractIds(restriction.getHomeIdsList(), known.getHomeIdsList()));
             coverage.putRecord(merged.build());
         }
-        if (entryVersion.getAsInt() > 1) {
-            coverage.retainDevices(
-                    restrictionId,
-                    RoaringBitmap.or(
-                            directory.findDevices(homeDeviceIds),
-                            findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
-        }
-        RoaringBitmap devices = entryVersion.getAsInt() > 1
-                ? coverage.findCoveredDevices(restrictionId)
-                : directory.findDevices(restriction.getDeviceIdsList());
+        coverage.retainDevices(
+                restrictionId,
+                RoaringBitmap.or(
+                        directory.findDevices(homeDeviceIds),
+                        findUndeliveredMembers(record.getSite(), restriction.getHomeIdsList())));
+        RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
         for (String region : cells.getRegions()) {
             if (!region.equals(record.getSite())) {
                 sendRestriction(restriction, devices, region, "");
@@ -240,7 +231,7 @@ public final class RestrictionTable {
     void sendAllRestrictions(String region) {
         // The lost cell may have been the only one with the restrictions of a device that is on its way to another.
         RoaringBitmap inTransit = directory.findDevices(cells.getRegions().stream()
-                .filter(other -> entryVersion.getAsInt() > 1 && !other.equals(region))
+                .filter(other -> !other.equals(region))
                 .flatMap(outbox::streamAdoptedRecords)
                 .map(DeviceRecord::getDeviceId)
                 .toList());
@@ -304,7 +295,7 @@ public final class RestrictionTable {
      */
     private void sendRestriction(Restriction restriction, RoaringBitmap devices, String region, String requestId) {
         Restriction.Builder part = restriction.toBuilder().clearDeviceIds();
-        if (entryVersion.getAsInt() >= 4 && restriction.getHomeIdsCount() > 0) {
+        if (restriction.getHomeIdsCount() > 0) {
             part.addAllNamedDeviceIds(restriction.getDeviceIdsList());
         }
         if (restriction.getAcceptsUnenrolled()) {
@@ -312,7 +303,9 @@ public final class RestrictionTable {
         }
         RoaringBitmap homeDevices = directory.findHomeDevices(restriction.getHomeIdsList());
         for (int index : devices) {
-            if (!directory.getRegion(index).equals(region) || !isSentToRegion(index)) {
+            // The last region of a removed device stores its restrictions, which would otherwise be lost with the
+            // center.
+            if (!directory.getRegion(index).equals(region)) {
                 continue;
             }
             if (directory.getOwnership(index) != DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
@@ -353,14 +346,6 @@ public final class RestrictionTable {
     }
 
     private Set<String> findRegions(RoaringBitmap devices) {
-        return devices.stream()
-                .filter(this::isSentToRegion)
-                .mapToObj(directory::getRegion)
-                .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    /** The last region of a removed device stores its restrictions, which would otherwise be lost with the center. */
-    private boolean isSentToRegion(int index) {
-        return entryVersion.getAsInt() > 1 || !directory.isRemoved(index);
+        return devices.stream().mapToObj(directory::getRegion).collect(Collectors.toCollection(TreeSet::new));
     }
 }

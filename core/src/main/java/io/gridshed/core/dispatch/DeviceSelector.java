@@ -50,8 +50,7 @@ final class DeviceSelector {
                 round.setDesign(index.getDesign());
             }
             lateDesign.ifPresent(round::setLateDesign);
-            round.setHasRestoreRules(true)
-                    .getMeasurementBuilder()
+            round.getMeasurementBuilder()
                     .setUsedHoldoutCount(RoaringBitmap.andCardinality(
                             index.getHoldout().minimumDevices(), RoaringBitmap.or(event.selectedDevices(), added)));
         }

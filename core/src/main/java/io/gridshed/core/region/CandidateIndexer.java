@@ -38,7 +38,7 @@ final class CandidateIndexer {
             cells = data.candidates.getTable().getCellBlock(blockIndex);
             return;
         }
-        var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis, Eligibility.Rules.RESTORE);
+        var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis);
         sets.eligible().or(eligibility.filterDevices(RoaringBitmap.andNot(range, sets.used())));
         sets.eligible().or(sets.used());
         ByteBuffer buffer =

@@ -41,8 +41,7 @@ final class CenterMessageApplier {
                     data.header.toBuilder().setFenceEpoch(fence.getEpoch()).build();
         }
         if (entry.hasRegistryChange()) {
-            return new RegistryChangeApplier(data, context, entry.getFormatVersion())
-                    .applyChange(entry.getRegistryChange());
+            return new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
         }
         applyEvent(entry.getEventSpec().toBuilder().clearFence().build());
         return context.createResult().build();

@@ -15,7 +15,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param limitCohorts the devices that they charged, by duration limit. Each one charged in this region is also under {@link RoundApplier#NO_LIMIT}.
  */
 record ContinuedEvents(Set<String> eventIds, SortedMap<Long, RoaringBitmap> limitCohorts) {
-    static final ContinuedEvents NONE = new ContinuedEvents(Set.of(), new TreeMap<>());
 
     /** The center sets a replacement's start by its own clock, and the region the time of the cancel. */
     private static final long MAX_BREAK_MILLIS = Duration.ofMinutes(1).toMillis();

@@ -17,7 +17,6 @@ final class Eligibility {
     private final EventSpec spec;
     private final String eventId;
     private final long timeMillis;
-    private final Rules rules;
     private final boolean hasOtherEvents;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
@@ -25,21 +24,10 @@ final class Eligibility {
     private final RoaringBitmap exhaustedDevices;
     private final ContinuedEvents continuedEvents;
 
-    /** The rules by which an event takes the devices of another, oldest first. */
-    enum Rules {
-        /** Only the priorities count. */
-        PRIORITY,
-        /** Those of {@code RoundEntry.has_restore_rules}. */
-        RESTORE,
-        /** From format version 4 on: what counts is when each device's curtailment ends. */
-        HANDOVER
-    }
-
-    Eligibility(RegionData data, EventSpec spec, long timeMillis, Rules rules) {
+    Eligibility(RegionData data, EventSpec spec, long timeMillis) {
         this.data = data;
         this.spec = spec;
         this.timeMillis = timeMillis;
-        this.rules = rules;
         eventId = spec.getEventId();
         hasOtherEvents = data.events.getUnfinishedEvents().stream()
                 .anyMatch(other -> !other.event().getEventId().equals(eventId));
@@ -49,9 +37,8 @@ final class Eligibility {
         chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
-        continuedEvents = rules == Rules.HANDOVER
-                ? ContinuedEvents.findContinuedEvents(data.events, spec).withAdoptedCharges(data.adoptedCharges)
-                : ContinuedEvents.NONE;
+        continuedEvents =
+                ContinuedEvents.findContinuedEvents(data.events, spec).withAdoptedCharges(data.adoptedCharges);
         data.adoptedCharges.getLimitCohorts(eventId).forEach(this::addCharges);
         continuedEvents.limitCohorts().forEach(this::addCharges);
     }
@@ -113,21 +100,7 @@ final class Eligibility {
         RegionEvent holder =
                 data.events.findEvent(shadow.getEventId()).orElseThrow().event();
         boolean hasHigherPriority = spec.getPriority() > holder.getSpec().getPriority();
-        if (rules == Rules.HANDOVER) {
-            return isObtainableFrom(holder, deviceIndex, hasHigherPriority);
-        }
-        if (holder.isRunning() || rules == Rules.PRIORITY) {
-            return hasHigherPriority;
-        }
-        // The holder records a release only when it finishes, but the device's rest begins at its own restore time.
-        long restoreMillis = DeviceOffsets.getRestoreMillis(
-                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
-        long restMillis = getProgram(deviceIndex).getMinRestMillis();
-        if (restMillis == 0 || restoreMillis + restMillis <= timeMillis) {
-            return hasHigherPriority || EventPriorities.isEmergency(spec);
-        }
-        long beginMillis = Math.max(spec.getStartMillis(), timeMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis());
-        return hasHigherPriority && beginMillis < restoreMillis;
+        return isObtainableFrom(holder, deviceIndex, hasHigherPriority);
     }
 
     /** Under a program with a rest, a device is taken either without a break or after that rest. */
@@ -233,7 +206,7 @@ final class Eligibility {
         return !isSeasonLimitReached
                 && (!isResting
                         // Its event has added it again since the release, so isObtainableFrom decides.
-                        || (rules == Rules.HANDOVER && isCurtailed(deviceIndex))
+                        || isCurtailed(deviceIndex)
                         || continuedEvents
                                 .eventIds()
                                 .contains(data.shadows.getShadow(deviceIndex).getEventId()));

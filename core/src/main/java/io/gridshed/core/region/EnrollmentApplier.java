@@ -1,6 +1,5 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.gridshed.core.device.DeviceField;
@@ -61,7 +60,7 @@ final class EnrollmentApplier {
                 DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
                 if (!stored.equals(record)) {
                     updates.put(deviceIndex, record);
-                    if (context.formatVersion() >= 4 && !stored.getProgram().equals(record.getProgram())) {
+                    if (!stored.getProgram().equals(record.getProgram())) {
                         joinedByProgram
                                 .computeIfAbsent(record.getProgram(), _ -> new RoaringBitmap())
                                 .add(deviceIndex);
@@ -102,14 +101,9 @@ final class EnrollmentApplier {
                             .computeIfAbsent(deviceIndex, _ -> new ArrayList<>())
                             .add(summary));
         }
-        ListMultimap<Integer, EventCharge> charges = context.formatVersion() < 4
-                ? ImmutableListMultimap.of()
-                : new UsageApplier(data, context).listCharges(leaving);
-        Map<Integer, Map<Integer, Long>> begins = context.formatVersion() < 4
-                ? Map.of()
-                : SeasonCounter.collectBegins(data.devices, data.events, leaving);
-        Map<Integer, Handover.Builder> claims =
-                context.formatVersion() < 4 ? Map.of() : Handovers.collectClaims(data, leaving, context.timeMillis());
+        ListMultimap<Integer, EventCharge> charges = new UsageApplier(data, context).listCharges(leaving);
+        Map<Integer, Map<Integer, Long>> begins = SeasonCounter.collectBegins(data.devices, data.events, leaving);
+        Map<Integer, Handover.Builder> claims = Handovers.collectClaims(data, leaving, context.timeMillis());
         leaving.forEach((int deviceIndex) -> {
             Ownership.Builder ownership = data.devices
                     .findOwnership(deviceIndex)
@@ -205,9 +199,7 @@ final class EnrollmentApplier {
                 }
             }
         }
-        if (context.formatVersion() >= 4) {
-            new AdoptedUsageApplier(data, context).adoptCharges(charges, departedCharges);
-        }
+        new AdoptedUsageApplier(data, context).adoptCharges(charges, departedCharges);
         devicesByRestriction.forEach(data.restrictions::addRestriction);
         data.restrictions.coverDevices(adopted, data.registry);
         // Not an enrollment: a curtailment from the previous owner may still be in transit.
@@ -253,11 +245,8 @@ final class EnrollmentApplier {
         data.devices.setValue(
                 DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
         data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
-        int eventCount = context.formatVersion() < 4
-                ? record.getSeasonEventCount()
-                : SeasonCounter.countAdoptedEvents(
-                        record,
-                        data.programs.getSeasonStartMillis(record.getDevice().getProgram()));
+        int eventCount = SeasonCounter.countAdoptedEvents(
+                record, data.programs.getSeasonStartMillis(record.getDevice().getProgram()));
         data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, eventCount);
         Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
         // Another region may have waived the charge with which the device left, and with it that release.
@@ -273,9 +262,7 @@ final class EnrollmentApplier {
         long adoptionMillis =
                 Math.max(record.getTransferMillis(), Iterables.getLast(previous.getBoundaryMillisList(), 0L));
         var ownership = Ownership.newBuilder().addAllHandovers(previous.getHandoversList());
-        if (context.formatVersion() >= 4) {
-            ownership.addHandovers(Handovers.recordAdoption(data, record, adoptionMillis));
-        }
+        ownership.addHandovers(Handovers.recordAdoption(data, record, adoptionMillis));
         if (record.hasEventDates()) {
             ownership.setEventDates(record.getEventDates());
         }

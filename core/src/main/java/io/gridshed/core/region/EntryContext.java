@@ -5,10 +5,10 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 
-/** The sequence number, time and format version of the entry that is being applied. */
-record EntryContext(long epoch, long logIndex, long timeMillis, int formatVersion) {
+/** The sequence number and time of the entry that is being applied. */
+record EntryContext(long epoch, long logIndex, long timeMillis) {
     EntryContext withEpoch(long newEpoch) {
-        return new EntryContext(newEpoch, logIndex, timeMillis, formatVersion);
+        return new EntryContext(newEpoch, logIndex, timeMillis);
     }
 
     /** Starts a shadow that is a new command of this entry. */

@@ -25,8 +25,6 @@ final class EventCodec {
                 .setControllerState(event.controllerState())
                 .setAssignedDevices(encodeBitmap(event.assignedDevices()))
                 .setSelectedDevices(encodeBitmap(event.selectedDevices()))
-                .setWaivableDevices(encodeBitmap(tracked.usage().waivableDevices()))
-                .setWaivableBeginMillis(tracked.usage().beginMillis())
                 .setWaivedDevices(encodeBitmap(tracked.usage().waivedDevices()))
                 .setSchedule(tracked.schedule());
         tracked.usage()
@@ -81,8 +79,6 @@ final class EventCodec {
                 decodeBitmap(stored.getAssignedDevices()),
                 decodeBitmap(stored.getSelectedDevices()));
         var usage = new EventUsage(
-                decodeBitmap(stored.getWaivableDevices()),
-                stored.getWaivableBeginMillis(),
                 decodeBitmap(stored.getWaivedDevices()),
                 stored.getBeginCohortsList().stream()
                         .collect(ImmutableSortedMap.toImmutableSortedMap(

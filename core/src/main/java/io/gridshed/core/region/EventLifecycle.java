@@ -47,7 +47,7 @@ final class EventLifecycle {
     private boolean isAmendable(TrackedEvent tracked) {
         long endMillis = Math.min(
                 tracked.event().getSpec().getEndMillis(), tracked.schedule().getFinishMillis());
-        return tracked.event().isRunning() && (context.formatVersion() < 4 || context.timeMillis() < endMillis);
+        return tracked.event().isRunning() && context.timeMillis() < endMillis;
     }
 
     /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
@@ -105,10 +105,8 @@ final class EventLifecycle {
         long hardEndMillis = Math.min(
                 RegionEvent.computeScheduledHardEndMillis(event.getSpec()),
                 cancel.getEndMillis() == 0 ? Long.MAX_VALUE : RegionEvent.computeScheduledHardEndMillis(cancel));
-        if (context.formatVersion() < 4
-                || event.revisions().stream()
-                        .allMatch(revision ->
-                                RegionEvent.computeScheduledHardEndMillis(revision.spec()) <= hardEndMillis)) {
+        if (event.revisions().stream()
+                .allMatch(revision -> RegionEvent.computeScheduledHardEndMillis(revision.spec()) <= hardEndMillis)) {
             return cancel;
         }
         return cancel.toBuilder()
@@ -119,10 +117,7 @@ final class EventLifecycle {
     /** The center delivers only its newest revision, so its cancel also carries the amends that it has overtaken. */
     private EventSpec.Builder adoptEarlierEnd(TrackedEvent tracked, EventSpec cancel) {
         EventSpec spec = tracked.event().getSpec();
-        if (context.formatVersion() < 4
-                || cancel.getEndMillis() == 0
-                || cancel.getRevision() <= spec.getRevision()
-                || !isAmendable(tracked)) {
+        if (cancel.getEndMillis() == 0 || cancel.getRevision() <= spec.getRevision() || !isAmendable(tracked)) {
             return spec.toBuilder();
         }
         long endMillis = Math.min(spec.getEndMillis(), cancel.getEndMillis());
@@ -136,7 +131,7 @@ final class EventLifecycle {
 
     /** Returns the devices that a ramp leaves out. They have no load to return, and their release can waive their charge. */
     private RoaringBitmap findUnstartedDevices(RegionEvent event, EventSpec cancel) {
-        return context.formatVersion() < 4 || cancel.getCancelRampMillis() == 0
+        return cancel.getCancelRampMillis() == 0
                 ? new RoaringBitmap()
                 : Bitmaps.filterBitmap(
                         event.assignedDevices(),
@@ -223,12 +218,9 @@ final class EventLifecycle {
         // A duration limit counts from the begin. It follows a later one only once the device has confirmed that.
         long effectiveMillis = Math.max(beginMillis, context.timeMillis());
         boolean isAdvanced = effectiveMillis < previousBeginMillis;
-        long advanceMillis = isAdvanced && context.formatVersion() < 4 ? previousBeginMillis - effectiveMillis : 0;
-        Map<Long, RoaringBitmap> lowered =
-                isAdvanced && context.formatVersion() >= 4 ? findLoweredLimits(amended, effectiveMillis) : Map.of();
+        Map<Long, RoaringBitmap> lowered = isAdvanced ? findLoweredLimits(amended, effectiveMillis) : Map.of();
         if (isAdvanced) {
-            amended = amended.withAdvancedLimits(advanceMillis)
-                    .withUsage(amended.usage().withAmendedBegin(beginMillis));
+            amended = amended.withUsage(amended.usage().withAmendedBegin(beginMillis));
         }
         UnaryOperator<Shadow> reissueCommand = shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
@@ -239,9 +231,6 @@ final class EventLifecycle {
                     .setRestoreWindowMillis(spec.getRestoreWindowMillis());
             if (isBeginChanged) {
                 reissued.setNotBeforeMillis(beginMillis > context.timeMillis() ? beginMillis : 0);
-            }
-            if (shadow.getLimitEndMillis() != RoundApplier.NO_LIMIT) {
-                reissued.setLimitEndMillis(shadow.getLimitEndMillis() - advanceMillis);
             }
             return reissued.build();
         };
@@ -278,11 +267,9 @@ final class EventLifecycle {
         // The duration limit stays in the shadow, for an event that takes the device during the ramp.
         data.shadows.reissueCommands(
                 event.assignedDevices(),
-                shadow -> context.formatVersion() < 4
-                        ? ramp
-                        : ramp.toBuilder()
-                                .setLimitEndMillis(shadow.getLimitEndMillis())
-                                .build());
+                shadow -> ramp.toBuilder()
+                        .setLimitEndMillis(shadow.getLimitEndMillis())
+                        .build());
         return tracked.withSchedule(tracked.schedule().toBuilder()
                 .setFinishMillis(Math.min(finishMillis, tracked.schedule().getFinishMillis())));
     }

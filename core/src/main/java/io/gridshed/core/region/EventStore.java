@@ -163,9 +163,7 @@ final class EventStore {
                         .setEventRevision(event.getSpec().getRevision())
                         .build());
         released.forEach((int deviceIndex) -> devices.recordRelease(deviceIndex, context.timeMillis()));
-        if (context.formatVersion() >= 4) {
-            RestPeriods.awaitConfirmations(devices, filterDevicesWithRest.apply(released));
-        }
+        RestPeriods.awaitConfirmations(devices, filterDevicesWithRest.apply(released));
     }
 
     /** Adds a release to the event's history, and leaves the shadows to the caller. */

@@ -10,16 +10,11 @@ import org.roaringbitmap.RoaringBitmap;
  * Which of an event's selected devices it counts against their program's limits: all but the waived ones. It is
  * immutable, bitmaps included.
  *
- * @param waivableDevices up to format version 3: charged, although none of their commands lets them begin before {@code beginMillis}
  * @param waivedDevices released before they began, and not selected again
- * @param beginCohorts from format version 4 on: the waivable devices, by the earliest begin of any command that they may hold
+ * @param beginCohorts the waivable devices, by the earliest begin of any command that they may hold
  */
-public record EventUsage(
-        RoaringBitmap waivableDevices,
-        long beginMillis,
-        RoaringBitmap waivedDevices,
-        ImmutableSortedMap<Long, RoaringBitmap> beginCohorts) {
-    static final EventUsage NONE = new EventUsage(new RoaringBitmap(), 0, new RoaringBitmap(), ImmutableSortedMap.of());
+public record EventUsage(RoaringBitmap waivedDevices, ImmutableSortedMap<Long, RoaringBitmap> beginCohorts) {
+    static final EventUsage NONE = new EventUsage(new RoaringBitmap(), ImmutableSortedMap.of());
 
     /** Returns whether a device that has applied a command by {@code timeMillis} has done so before {@code beginMillis}. */
     static boolean isBeforeBegin(long timeMillis, long beginMillis) {
@@ -28,11 +23,7 @@ public record EventUsage(
 
     /** Returns a new bitmap of the charged devices that cannot have begun by {@code timeMillis}. */
     public RoaringBitmap findUnstartedDevices(long timeMillis) {
-        RoaringBitmap unstarted = findUnstartedDevices(timeMillis, Long.MAX_VALUE);
-        if (isBeforeBegin(timeMillis, beginMillis)) {
-            unstarted.or(waivableDevices);
-        }
-        return unstarted;
+        return findUnstartedDevices(timeMillis, Long.MAX_VALUE);
     }
 
     /** Returns those that could still begin before {@code plannedMillis}, because they may have missed a postponement. */
@@ -57,31 +48,15 @@ public record EventUsage(
     EventUsage withAdditions(RoaringBitmap added, RoaringBitmap charged, long notBeforeMillis, EntryContext context) {
         long timeMillis = context.timeMillis();
         RoaringBitmap waived = RoaringBitmap.andNot(waivedDevices, added);
-        if (context.formatVersion() >= 4) {
-            RoaringBitmap lowered = RoaringBitmap.and(added, findLaterDevices(notBeforeMillis));
-            lowered.or(charged);
-            return new EventUsage(
-                    waivableDevices,
-                    beginMillis,
-                    waived,
-                    withBegin(lowered, notBeforeMillis).beginCohorts.tailMap(timeMillis, false));
-        }
-        RoaringBitmap waivable = timeMillis < beginMillis ? waivableDevices : new RoaringBitmap();
-        if (notBeforeMillis <= timeMillis || added.isEmpty()) {
-            return new EventUsage(RoaringBitmap.andNot(waivable, added), beginMillis, waived, beginCohorts);
-        }
-        // After a postponement, the devices that are still waivable may hold a command with the earlier begin.
-        long earliestMillis = waivable.isEmpty() ? notBeforeMillis : Math.min(beginMillis, notBeforeMillis);
-        return new EventUsage(RoaringBitmap.or(waivable, charged), earliestMillis, waived, beginCohorts);
+        RoaringBitmap lowered = RoaringBitmap.and(added, findLaterDevices(notBeforeMillis));
+        lowered.or(charged);
+        return new EventUsage(
+                waived, withBegin(lowered, notBeforeMillis).beginCohorts.tailMap(timeMillis, false));
     }
 
     /** A later begin changes nothing, since a device may miss the amend. */
     EventUsage withAmendedBegin(long amendedMillis) {
-        return new EventUsage(
-                waivableDevices,
-                Math.min(beginMillis, amendedMillis),
-                waivedDevices,
-                withBegin(findLaterDevices(amendedMillis), amendedMillis).beginCohorts);
+        return new EventUsage(waivedDevices, withBegin(findLaterDevices(amendedMillis), amendedMillis).beginCohorts);
     }
 
     /** Moves {@code devices} to the cohort of {@code cohortMillis}. With 0, they are no longer waivable. */
@@ -91,15 +66,11 @@ public record EventUsage(
         cohorts.merge(cohortMillis, devices, (first, second) -> RoaringBitmap.or(first, second));
         cohorts.entrySet()
                 .removeIf(cohort -> cohort.getKey() == 0 || cohort.getValue().isEmpty());
-        return new EventUsage(waivableDevices, beginMillis, waivedDevices, ImmutableSortedMap.copyOfSorted(cohorts));
+        return new EventUsage(waivedDevices, ImmutableSortedMap.copyOfSorted(cohorts));
     }
 
     EventUsage withWaiver(RoaringBitmap waived) {
-        return new EventUsage(
-                RoaringBitmap.andNot(waivableDevices, waived),
-                beginMillis,
-                RoaringBitmap.or(waivedDevices, waived),
-                withBegin(waived, 0).beginCohorts);
+        return new EventUsage(RoaringBitmap.or(waivedDevices, waived), withBegin(waived, 0).beginCohorts);
     }
 
     private RoaringBitmap findLaterDevices(long timeMillis) {

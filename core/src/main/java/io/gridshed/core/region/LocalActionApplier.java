@@ -20,10 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
 final class LocalActionApplier {
     private final RegionData data;
     private final EntryContext context;
-    private final int formatVersion;
 
-    LocalActionApplier(RegionData data, EntryContext context, int formatVersion) {
-        this.formatVersion = formatVersion;
+    LocalActionApplier(RegionData data, EntryContext context) {
         this.data = data;
         this.context = context;
     }
@@ -79,13 +77,10 @@ final class LocalActionApplier {
                 LocalCancel cancel = cancelEvents(action.getCancel());
                 record.getActionBuilder().setCancel(cancel);
                 // The cancel of a restore or a reset has no token, and its rebuild resumes the events that it omits.
-                record.setCoversLaterRuns(formatVersion >= 4
-                        && cancel.getIsForAllEvents()
-                        && !action.getTokenId().isEmpty());
-                if (formatVersion > 1) {
-                    cancel.getEventIdsList()
-                            .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
-                }
+                record.setCoversLaterRuns(
+                        cancel.getIsForAllEvents() && !action.getTokenId().isEmpty());
+                cancel.getEventIdsList()
+                        .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
             }
             case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
             case REMOVE_RESTRICTIONS ->
@@ -111,10 +106,8 @@ final class LocalActionApplier {
     /** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
     private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
         new RestrictionApplier(data, context).addRestriction(restriction, _ -> true);
-        if (formatVersion > 1) {
-            for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) {
-                record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
-            }
+        for (int deviceIndex : data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList())) {
+            record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
         }
     }
 

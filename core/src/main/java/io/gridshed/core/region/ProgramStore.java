@@ -87,14 +87,9 @@ final class ProgramStore {
         StoredProgram previous = programs.get(program.getName());
         long startMillis = program.getSeasonStartMillis();
         StoredProgram.Builder stored = StoredProgram.newBuilder().setProgram(program);
-        if (context.formatVersion() < 4) {
-            stored.setIsSeasonPending(startMillis > context.timeMillis()
-                    || (previous != null && startMillis > previous.getProgram().getSeasonStartMillis()));
-        } else {
-            long countedFromMillis = getSeasonStartMillis(program.getName());
-            stored.setIsSeasonPending(startMillis != 0 && startMillis != countedFromMillis)
-                    .setPreviousSeasonStartMillis(countedFromMillis);
-        }
+        long countedFromMillis = getSeasonStartMillis(program.getName());
+        stored.setIsSeasonPending(startMillis != 0 && startMillis != countedFromMillis)
+                .setPreviousSeasonStartMillis(countedFromMillis);
         storeProgram(stored.build());
         startDueSeasons(context);
     }
@@ -108,12 +103,7 @@ final class ProgramStore {
             if (isSeasonDue(stored, context.timeMillis())) {
                 Program program = stored.getProgram();
                 RoaringBitmap members = devices.findDevicesByName(DeviceField.PROGRAM, List.of(program.getName()));
-                if (context.formatVersion() < 4) {
-                    members.forEach(
-                            (int deviceIndex) -> devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, 0));
-                } else {
-                    SeasonCounter.recountEvents(devices, events, members, program.getSeasonStartMillis());
-                }
+                SeasonCounter.recountEvents(devices, events, members, program.getSeasonStartMillis());
                 storeProgram(stored.toBuilder().setIsSeasonPending(false).build());
             }
         }

@@ -23,7 +23,7 @@ final class RecordWriter {
     }
 
     void setRecord(int deviceIndex, DeviceRecord record) {
-        if (context.formatVersion() >= 4 && deviceIndex < data.registry.getDeviceCount()) {
+        if (deviceIndex < data.registry.getDeviceCount()) {
             DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
             if (!stored.getFeeder().equals(record.getFeeder())
                     || !stored.getSubstation().equals(record.getSubstation())) {

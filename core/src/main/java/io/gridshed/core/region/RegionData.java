@@ -8,7 +8,6 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
-import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Iterator;
@@ -21,7 +20,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
-    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("control snapshot", 1, 4);
 
     final DeviceTable devices = new DeviceTable();
     final DeviceRegistry registry = new DeviceTableView(() -> devices);
@@ -37,7 +35,7 @@ final class RegionData {
     final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
 
     volatile RegionHeader header = RegionHeader.newBuilder()
-            .setFormatVersion(SNAPSHOT_FORMAT.currentVersion())
+            .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
             .build();
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
@@ -77,11 +75,8 @@ final class RegionData {
     static RegionData restoreParts(Iterator<SnapshotPart> parts) {
         var data = new RegionData();
         checkArgument(parts.hasNext(), "The snapshot is empty");
-        RegionHeader storedHeader = parts.next().getHeader();
-        SNAPSHOT_FORMAT.checkVersion(storedHeader.getFormatVersion());
-        data.header = storedHeader.toBuilder()
-                .setFormatVersion(SNAPSHOT_FORMAT.currentVersion())
-                .build();
+        data.header = parts.next().getHeader();
+        RegionStateMachine.FORMAT.checkVersion(data.header.getFormatVersion());
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {

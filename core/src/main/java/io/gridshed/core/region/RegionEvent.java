@@ -2,10 +2,8 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
-import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.RoundBasis;
@@ -143,19 +141,6 @@ public record RegionEvent(
         changes.subList(countUpTo(changes, AssignmentChange::logIndex, lastRoundLogIndex), changes.size())
                 .forEach(change -> assigned.or(change.releasedDevices()));
         return new RoundBasis(table, design, selectedDevices, assigned);
-    }
-
-    /** Returns {@code compact} with the sets that it really applied, or nothing unless it was applied at {@code logIndex}. */
-    public Optional<RoundEntry> findListedRound(long logIndex, RoundEntry compact) {
-        return rounds.stream()
-                .map(EventRound::change)
-                .filter(change -> change.logIndex() == logIndex)
-                .findFirst()
-                .map(change -> EventDesigns.listSurveys(compact, design, logIndex)
-                        .clearDerivation()
-                        .setAddedDevices(Bitmaps.encodeBitmap(change.addedDevices()))
-                        .setReleasedDevices(Bitmaps.encodeBitmap(change.releasedDevices()))
-                        .build());
     }
 
     /**

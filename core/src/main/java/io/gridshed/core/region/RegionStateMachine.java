@@ -32,7 +32,6 @@ import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
-import io.gridshed.core.selection.RoundMismatchException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -50,18 +49,17 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class RegionStateMachine implements RegionState {
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("control entry", 1, 4);
+    public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, 5);
 
     private volatile RegionData data = new RegionData();
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
     private final ShadowTable shadows = new ShadowView(() -> data);
     private final List<RegionListener> listeners = new CopyOnWriteArrayList<>();
-    private volatile ListedRoundSource listedRoundSource = (_, _) -> Optional.empty();
 
     /** Starts an entry of the current format. */
     public static ControlEntry.Builder createEntry(long timeMillis) {
         return ControlEntry.newBuilder()
-                .setFormatVersion(ENTRY_FORMAT.currentVersion())
+                .setFormatVersion(FORMAT.currentVersion())
                 .setTimeMillis(timeMillis);
     }
 
@@ -143,18 +141,15 @@ public final class RegionStateMachine implements RegionState {
     }
 
     private ControlResult resetTime(EntryContext context, ControlEntry entry) {
-        boolean isBackdated = context.formatVersion() >= 4;
         var cancel = new BackdatedCancel(data, entry.getTimeMillis());
-        var localActions = new LocalActionApplier(data, context, entry.getFormatVersion());
+        var localActions = new LocalActionApplier(data, context);
         ControlResult result = localActions.applyAction(createCancelOfAllEvents(
                 context.logIndex(),
                 entry.getResetTime().getPrincipal(),
                 "Region time was reset",
-                isBackdated ? cancel.getEventIds() : List.of()));
-        if (isBackdated) {
-            cancel.stageRevisions(context.logIndex());
-            localActions.reinstateRestrictions(entry.getTimeMillis());
-        }
+                cancel.getEventIds()));
+        cancel.stageRevisions(context.logIndex());
+        localActions.reinstateRestrictions(entry.getTimeMillis());
         new UsageApplier(data, context).clampReleaseTimes(entry.getTimeMillis());
         clearCellIdentity();
         data.header = data.header.toBuilder()
@@ -272,7 +267,7 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis) {
-        return new Eligibility(data, spec, timeMillis, Eligibility.Rules.HANDOVER).filterDevices(candidates);
+        return new Eligibility(data, spec, timeMillis).filterDevices(candidates);
     }
 
     @Override
@@ -319,11 +314,6 @@ public final class RegionStateMachine implements RegionState {
     @Override
     public void addListener(RegionListener listener) {
         listeners.add(listener);
-    }
-
-    /** Lets this replica pass a round before format version 4, whose proposer may have had a wrong state. */
-    public void setListedRoundSource(ListedRoundSource source) {
-        listedRoundSource = source;
     }
 
     /** Returns what {@code compact} is derived from, if it is its event's next round and its table is kept. */
@@ -425,10 +415,8 @@ public final class RegionStateMachine implements RegionState {
     }
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
-        ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
-        Version4Migration.migrateState(data, entry.getFormatVersion(), getLoggedTimeMillis());
-        var context = new EntryContext(
-                getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()), entry.getFormatVersion());
+        FORMAT.checkVersion(entry.getFormatVersion());
+        var context = new EntryContext(getEpoch(), logIndex, Math.max(getLoggedTimeMillis(), entry.getTimeMillis()));
 
         ControlEntry assembledEntry = null;
         try {
@@ -456,7 +444,7 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
-            case ROUND -> applyRound(context, entry.getRound());
+            case ROUND -> new RoundApplier(data, context, entry.getRound()).applyRound();
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {
@@ -464,8 +452,7 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
-            case LOCAL_ACTION ->
-                new LocalActionApplier(data, context, entry.getFormatVersion()).applyAction(entry.getLocalAction());
+            case LOCAL_ACTION -> new LocalActionApplier(data, context).applyAction(entry.getLocalAction());
             case IS_SEND_WINDOW_LONG -> {
                 setSendWindow(entry.getIsSendWindowLong(), logIndex);
                 yield success;
@@ -482,20 +469,6 @@ public final class RegionStateMachine implements RegionState {
             header.setShortSendWindowLogIndex(logIndex);
         }
         data.header = header.setIsSendWindowLong(isLong).build();
-    }
-
-    private ControlResult applyRound(EntryContext context, RoundEntry round) {
-        try {
-            return new RoundApplier(data, context, round).applyRound();
-        } catch (RoundMismatchException mismatch) {
-            // Since version 4, a majority has derived a compact round before it is proposed, so this replica is wrong.
-            if (context.formatVersion() >= 4) {
-                throw mismatch;
-            }
-            RoundEntry listed =
-                    listedRoundSource.findListedRound(context.logIndex(), round).orElseThrow(() -> mismatch);
-            return new RoundApplier(data, context, listed).applyRound();
-        }
     }
 
     private void advanceTime(EntryContext context, AdvanceTimeEntry advance) {

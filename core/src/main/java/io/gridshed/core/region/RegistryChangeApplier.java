@@ -22,12 +22,10 @@ import org.roaringbitmap.RoaringBitmap;
 final class RegistryChangeApplier {
     private final RegionData data;
     private final EntryContext context;
-    private final int formatVersion;
 
-    RegistryChangeApplier(RegionData data, EntryContext context, int formatVersion) {
+    RegistryChangeApplier(RegionData data, EntryContext context) {
         this.data = data;
         this.context = context;
-        this.formatVersion = formatVersion;
     }
 
     ControlResult applyChange(RegistryChange change) {
@@ -52,9 +50,8 @@ final class RegistryChangeApplier {
         ControlResult.Builder result = context.createResult();
         for (RegistryChange change : batch.getChangesList()) {
             // An earlier change may have raised the epoch.
-            ControlResult part = new RegistryChangeApplier(
-                            data, context.withEpoch(data.header.getEpoch()), formatVersion)
-                    .applyOnce(change);
+            ControlResult part =
+                    new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
             if (part.getRejection() != Rejection.REJECTION_NONE) {
                 return part;
             }
@@ -92,12 +89,10 @@ final class RegistryChangeApplier {
             case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
             case ENROLL_DEVICES, ENROLL_PACKED_DEVICES -> {
                 List<DeviceRecord> devices = RegionInputs.listEnrolledDevices(change);
-                if (formatVersion > 1) {
-                    new RestrictionApplier(data, context).resetLocalOptOuts(devices);
-                }
+                new RestrictionApplier(data, context).resetLocalOptOuts(devices);
                 result.mergeFrom(
                         data.header.getIsRestored()
-                                ? new RestoreApplier(data, context).confirmDevices(devices, formatVersion)
+                                ? new RestoreApplier(data, context).confirmDevices(devices)
                                 : enrollment.enrollDevices(devices));
             }
             case RELEASE_DEVICES -> {
@@ -141,9 +136,7 @@ final class RegistryChangeApplier {
 
     /** A restored cell has the backup's record until the center sends the device, and then every restriction again. */
     private boolean isRecordCurrent(int deviceIndex) {
-        return formatVersion == 1
-                || !data.header.getIsRestored()
-                || !new RestoreApplier(data, context).isUnconfirmed(deviceIndex);
+        return !data.header.getIsRestored() || !new RestoreApplier(data, context).isUnconfirmed(deviceIndex);
     }
 
     private ControlResult setEpoch(SetEpoch request) {

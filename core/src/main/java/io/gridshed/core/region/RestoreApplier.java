@@ -40,14 +40,14 @@ final class RestoreApplier {
     }
 
     /** Makes the region own {@code records}, whatever the backup says, and releases each under the new epoch. */
-    ControlResult confirmDevices(List<DeviceRecord> records, int formatVersion) {
+    ControlResult confirmDevices(List<DeviceRecord> records) {
         List<TransferRecord> returned = new ArrayList<>();
         for (DeviceRecord record : records) {
             int deviceIndex = data.registry.findDeviceIndex(record.getDeviceId());
             if (deviceIndex != DeviceIdTable.NOT_FOUND && !data.registry.isOwned(deviceIndex)) {
                 TransferRecord transfer =
                         data.devices.findOwnership(deviceIndex).orElseThrow().getTransferRecord();
-                if (formatVersion > 1 && transfer.getDevice().getKeyGeneration() != record.getKeyGeneration()) {
+                if (transfer.getDevice().getKeyGeneration() != record.getKeyGeneration()) {
                     transfer = transfer.toBuilder()
                             .clearOptOutCounter()
                             .clearIsOptedOutLocally()

@@ -81,7 +81,6 @@ final class RestrictionApplier {
         return data.registry.isOwned(deviceIndex)
                 && (entry.getKeyGenerationsCount() == 0
                         || entry.getKeyGenerations(position) == data.registry.getKeyGeneration(deviceIndex))
-                && (entry.getCounters(position) != 0 || context.formatVersion() >= 4)
                 && OptOutReports.isNewer(
                         entry.getCounters(position),
                         entry.getIsOptedOut(position),

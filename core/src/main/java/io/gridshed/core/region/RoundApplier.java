@@ -68,14 +68,12 @@ final class RoundApplier {
         RoaringBitmap requestedAdditions = Bitmaps.decodeBitmap(round.getAddedDevices());
         RoaringBitmap requestedReleases = Bitmaps.decodeBitmap(round.getReleasedDevices());
         RegionEvent event = tracked.event();
-        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis(), getRules());
+        var eligibility = new Eligibility(data, event.getSpec(), context.timeMillis());
         RoaringBitmap released = RoaringBitmap.and(requestedReleases, event.assignedDevices());
         RoaringBitmap added = eligibility.filterDevices(
                 RoaringBitmap.andNot(requestedAdditions, RoaringBitmap.or(requestedReleases, event.assignedDevices())));
-        if (getRules() == Eligibility.Rules.HANDOVER) {
-            added.andNot(Eligibility.findBusyDevices(
-                    data, event.getEventId(), added, context.timeMillis(), round.getNotBeforeMillis()));
-        }
+        added.andNot(Eligibility.findBusyDevices(
+                data, event.getEventId(), added, context.timeMillis(), round.getNotBeforeMillis()));
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
         EventUsage usage = new UsageApplier(data, context)
@@ -104,8 +102,7 @@ final class RoundApplier {
     }
 
     private boolean raisesLead(RegionEvent event) {
-        return context.formatVersion() >= 4
-                && !event.selectedDevices().isEmpty()
+        return !event.selectedDevices().isEmpty()
                 && round.getControllerState().getLeadMillis()
                         > event.controllerState().getLeadMillis();
     }
@@ -118,13 +115,6 @@ final class RoundApplier {
                 .setLeadLogIndex(isRaised ? context.logIndex() : previous.getLeadLogIndex())
                 .setEarlierLeadMillis(isRaised ? previous.getLeadMillis() : previous.getEarlierLeadMillis())
                 .build();
-    }
-
-    private Eligibility.Rules getRules() {
-        if (context.formatVersion() >= 4) {
-            return Eligibility.Rules.HANDOVER;
-        }
-        return round.getHasRestoreRules() ? Eligibility.Rules.RESTORE : Eligibility.Rules.PRIORITY;
     }
 
     private Optional<ControlResult> findRejection(RegionEvent event) {
@@ -195,7 +185,7 @@ final class RoundApplier {
         earlierCohorts.forEach((limitEndMillis, devices) -> {
             if (RoaringBitmap.intersects(remaining, devices)) {
                 // An adopted limit can count from a scheduled begin that has since been brought forward.
-                boolean isBounded = context.formatVersion() >= 4 && limitEndMillis != NO_LIMIT;
+                boolean isBounded = limitEndMillis != NO_LIMIT;
                 RoaringBitmap.and(remaining, devices).forEach((int deviceIndex) -> {
                     long boundMillis = isBounded ? computeLimitEndMillis.applyAsLong(deviceIndex) : NO_LIMIT;
                     addToCohort(cohorts, deviceIndex, Math.min(limitEndMillis, boundMillis));
@@ -211,9 +201,7 @@ final class RoundApplier {
     private void addToCohort(Long2ObjectMap<RoaringBitmap> cohorts, int deviceIndex, long ownLimitEndMillis) {
         // A displaced device is curtailed without a break, so its earlier limit still binds.
         Shadow shadow = data.shadows.getShadow(deviceIndex);
-        boolean isDisplaced = context.formatVersion() < 4
-                ? shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE
-                : Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis();
+        boolean isDisplaced = Eligibility.getHeldUntilMillis(data, deviceIndex) > context.timeMillis();
         long limitEndMillis =
                 isDisplaced ? Math.min(ownLimitEndMillis, Eligibility.getLimitEndMillis(shadow)) : ownLimitEndMillis;
         cohorts.computeIfAbsent(limitEndMillis, (long _) -> new RoaringBitmap()).add(deviceIndex);

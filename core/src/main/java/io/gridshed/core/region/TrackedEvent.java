@@ -111,13 +111,6 @@ record TrackedEvent(
         return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(cohorts), newUsage);
     }
 
-    /** Returns the event with every duration limit reached {@code advanceMillis} earlier, as up to format version 3. */
-    TrackedEvent withAdvancedLimits(long advanceMillis) {
-        ImmutableSortedMap.Builder<Long, RoaringBitmap> advanced = ImmutableSortedMap.naturalOrder();
-        limitCohorts.forEach((limitEndMillis, devices) -> advanced.put(limitEndMillis - advanceMillis, devices));
-        return new TrackedEvent(event, schedule, advanced.buildOrThrow(), usage);
-    }
-
     private TrackedEvent withEvent(RegionEvent newEvent) {
         return new TrackedEvent(newEvent, schedule, limitCohorts, usage);
     }

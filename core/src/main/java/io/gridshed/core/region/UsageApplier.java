@@ -8,11 +8,9 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventCharge;
 import io.gridshed.core.region.proto.EventPhase;
-import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -55,17 +53,15 @@ final class UsageApplier {
     /** A waiver must not undo the rest that follows the curtailment from which an event takes the device. */
     private void recordDisplacement(int deviceIndex, long notBeforeMillis) {
         long releaseMillis = context.timeMillis();
-        if (context.formatVersion() >= 4) {
-            EventUsage holder = data.events
-                    .findEvent(data.shadows.getShadow(deviceIndex).getEventId())
-                    .orElseThrow()
-                    .usage();
-            if (notBeforeMillis <= holder.getBeginMillis(deviceIndex)) {
-                // A confirmation in time for this event is in time for the holder, which has saved the earlier release.
-                return;
-            }
-            releaseMillis = Math.min(releaseMillis, Eligibility.getHeldUntilMillis(data, deviceIndex));
+        EventUsage holder = data.events
+                .findEvent(data.shadows.getShadow(deviceIndex).getEventId())
+                .orElseThrow()
+                .usage();
+        if (notBeforeMillis <= holder.getBeginMillis(deviceIndex)) {
+            // A confirmation in time for this event is in time for the holder, which has saved the earlier release.
+            return;
         }
+        releaseMillis = Math.min(releaseMillis, Eligibility.getHeldUntilMillis(data, deviceIndex));
         data.devices.setValue(
                 DeviceField.PREVIOUS_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000));
     }
@@ -122,12 +118,12 @@ final class UsageApplier {
     }
 
     ControlResult applyWaiver(UsageWaiverEntry waiver) {
-        if (context.formatVersion() >= 4 && !waiver.getReturnedDevices().isEmpty()) {
+        if (!waiver.getReturnedDevices().isEmpty()) {
             RestPeriods.applyConfirmations(data, waiver);
             return context.createResult().build();
         }
         TrackedEvent tracked = data.events.findEvent(waiver.getEventId()).orElse(null);
-        if (context.formatVersion() >= 4 && !waiver.getAdoptedDevices().isEmpty()) {
+        if (!waiver.getAdoptedDevices().isEmpty()) {
             return new AdoptedUsageApplier(data, context).applyWaiver(waiver);
         }
         if (tracked == null) {
@@ -139,15 +135,12 @@ final class UsageApplier {
                 Bitmaps.decodeBitmap(waiver.getDevices()),
                 tracked.usage().findUnstartedDevices(waiver.getObservedMillis()));
         waived.andNot(tracked.event().assignedDevices());
-        long firstAdditionMillis = Long.MAX_VALUE;
         for (AssignmentChange change : tracked.event().changes()) {
             if (change.logIndex() > waiver.getObservedLogIndex()) {
                 waived.andNot(change.addedDevices());
-            } else if (RoaringBitmap.intersects(waived, change.addedDevices())) {
-                firstAdditionMillis = Math.min(firstAdditionMillis, change.timeMillis());
             }
         }
-        refundDevices(waived, waiver.getEventId(), firstAdditionMillis);
+        refundDevices(waived, waiver.getEventId());
         data.events.putEvent(postponeDevices(tracked.withUsage(tracked.usage().withWaiver(waived)), waiver));
         return context.createResult().setUpdatedCount(waived.getCardinality()).build();
     }
@@ -189,17 +182,9 @@ final class UsageApplier {
         }
     }
 
-    private void refundDevices(RoaringBitmap waived, String eventId, long chargeMillis) {
-        Int2ObjectMap<Program> programs = data.programs.indexProgramsByValue();
+    private void refundDevices(RoaringBitmap waived, String eventId) {
         waived.forEach((int deviceIndex) -> {
-            long seasonStartMillis = programs.get(data.devices.getValue(DeviceField.PROGRAM, deviceIndex))
-                    .getSeasonStartMillis();
-            // Up to format version 3, the count of a season that began after the charge does not contain it.
-            if (context.formatVersion() >= 4
-                    || seasonStartMillis < chargeMillis
-                    || seasonStartMillis > context.timeMillis()) {
-                changeEventCount(deviceIndex, -1);
-            }
+            changeEventCount(deviceIndex, -1);
             if (isLastCommandedBy(deviceIndex, eventId)) {
                 RestPeriods.revertRelease(
                         data.devices,

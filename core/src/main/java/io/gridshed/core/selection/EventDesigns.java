@@ -3,7 +3,6 @@ package io.gridshed.core.selection;
 import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
-import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.RoundEntryOrBuilder;
 import java.util.List;
 
@@ -28,22 +27,6 @@ public final class EventDesigns {
                         .addAllStratumBitPlanes(lateDesign.getStratumBitPlanesList())
                         .setHoldout(lateDesign.getHoldout()))
                 .build();
-    }
-
-    /** Returns {@code compact} with the surveys that it added to {@code design} at {@code logIndex}. */
-    public static RoundEntry.Builder listSurveys(RoundEntry compact, EventDesign design, long logIndex) {
-        RoundEntry.Builder listed = compact.toBuilder();
-        if (compact.hasDesign()) {
-            // A later round replaces the design only while no device was selected from it.
-            listed.setDesign(getAsOf(design, logIndex));
-        }
-        design.getLateSurveysList().stream()
-                .filter(survey -> survey.getLogIndex() == logIndex)
-                .forEach(survey -> listed.getLateDesignBuilder()
-                        .clearStratumBitPlanes()
-                        .addAllStratumBitPlanes(survey.getStratumBitPlanesList())
-                        .setHoldout(survey.getHoldout()));
-        return listed;
     }
 
     /** Returns {@code design} without the strata that were added after {@code controlIndex}. */

@@ -3,7 +3,6 @@ package io.gridshed.core.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CancelEvents;
-import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
@@ -32,24 +31,6 @@ class OpenAdrTableTest {
         assertThat(center.submitRequest(next).hasRefusal()).isTrue();
         assertThat(getObject().getLink().getStepsList()).isEmpty();
         assertThat(center.state.getEvents().listEvents()).hasSize(1).allMatch(event -> event.getIsCancelled());
-    }
-
-    @Test
-    void replaysACancelOfVersion3WithoutChangingTheObject() {
-        center.submitRequest(prepareOccurrence());
-        OpenAdrObject object = getObject();
-
-        center.state.applyEntry(CenterEntry.newBuilder()
-                .setFormatVersion(3)
-                .setTimeMillis(center.nowMillis)
-                .setRequest(OperatorRequest.newBuilder()
-                        .setRequestId("cancel")
-                        .setCancelEvents(CancelEvents.getDefaultInstance()))
-                .build());
-
-        assertThat(getObject()).isEqualTo(object);
-        assertThat(center.state.getEvents().findEvent("oe").orElseThrow().getIsCancelled())
-                .isTrue();
     }
 
     @Test

@@ -22,9 +22,7 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.RoundExpander;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,28 +169,6 @@ class CompactRoundTest {
         assertThat(RoaringBitmap.bitmapOfRange(0, DEVICE_COUNT).stream()
                         .filter(region.state.getShadows()::isCurtailment))
                 .isEmpty();
-    }
-
-    @Test
-    void listsAnAppliedRoundFromTheHistoryOfItsEvent() {
-        connectDevices(DEVICE_COUNT, 40_000);
-        region.deliverSpec(region.createSpec("E1", 20_000, 10));
-        Map<Long, RoundEntry> plannedRounds = new HashMap<>();
-        Map<Long, RoundEntry> compactRounds = new HashMap<>();
-        for (int roundIndex = 0; roundIndex < 2; roundIndex++) {
-            RoundEntry planned = region.planRound("E1");
-            RoundEntry compact = checkCompaction(planned);
-            assertThat(compact.hasLateDesign()).isEqualTo(roundIndex == 1);
-            region.applyRound(compact);
-            plannedRounds.put(region.state.getAppliedIndex(), planned);
-            compactRounds.put(region.state.getAppliedIndex(), compact);
-            region.advanceRound(DEVICE_COUNT);
-        }
-
-        plannedRounds.forEach((logIndex, planned) -> assertThat(listSets(region.getEvent("E1")
-                        .findListedRound(logIndex, compactRounds.get(logIndex))
-                        .orElseThrow()))
-                .isEqualTo(listSets(planned)));
     }
 
     @Test

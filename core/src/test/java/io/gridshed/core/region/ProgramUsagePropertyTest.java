@@ -177,7 +177,6 @@ class ProgramUsagePropertyTest {
                                                             .noneMatch(event -> event.assignedDevices()
                                                                     .contains(deviceIndex))),
                                     drawDevices(1))
-                            .setHasRestoreRules(true)
                             .setNotBeforeMillis(spec.getStartMillis() > nowMillis ? spec.getStartMillis() : 0)));
             }
         }

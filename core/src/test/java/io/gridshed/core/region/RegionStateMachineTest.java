@@ -150,7 +150,7 @@ class RegionStateMachineTest {
         var shadows = new ShadowStore();
         shadows.setShadow(
                 0,
-                new EntryContext(1, 1, 0, 4)
+                new EntryContext(1, 1, 0)
                         .createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
                         .build());
 
@@ -162,7 +162,7 @@ class RegionStateMachineTest {
                             if (shadow.getIndex() == 1) {
                                 shadows.setShadow(
                                         0,
-                                        new EntryContext(1, 2, 0, 4)
+                                        new EntryContext(1, 2, 0)
                                                 .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
                                                 .build());
                                 devices.setRecord(0, createDevice(1).build());

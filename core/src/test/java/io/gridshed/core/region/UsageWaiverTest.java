@@ -173,24 +173,6 @@ class UsageWaiverTest {
         assertThat(region.getCurtailedDevices()).isEmpty();
     }
 
-    @Test
-    void keepsTheRestOfDeviceThatFormatVersion3DisplacedWhileCurtailed() {
-        region.deliverEvent(createSpec("running", 1).setPriority(-1));
-        region.addDevices("running", 2);
-        region.applyChange(change -> change.setPutProgram(Program.newBuilder().setName("standard")));
-        region.applyEntry(entry -> entry.setFormatVersion(3)
-                .setRound(region.planRound("E1", RoaringBitmap.bitmapOf(2), new RoaringBitmap())
-                        .setNotBeforeMillis(BEGIN_MILLIS)));
-        assertThat(region.getDesiredState(2).eventId()).isEqualTo("E1");
-        region.advanceBy(Duration.ofMinutes(1));
-        cancelEvent();
-        confirmState(2);
-        planWaivers().forEach(this::applyWaiver);
-
-        assertThat(region.state.getRegistry().getSeasonEventCount(2)).isEqualTo(1);
-        assertThat(region.state.getRegistry().getLastReleaseMillis(2)).isEqualTo(START_MILLIS);
-    }
-
     private void addDevices(long notBeforeMillis, int... deviceIndexes) {
         ControlResult result =
                 region.applyRound(region.planRound("E1", RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())

@@ -42,7 +42,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ClockSynchronizer synchronizer;
     private final StatusReader statusReader;
     private final LocalOperations localOperations;
-    private final ListedRoundFetcher roundFetcher;
     private final RoundConfirmer roundConfirmer;
     private final ZoneId timeZone;
     private final TaskRunner tasks;
@@ -50,12 +49,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private volatile @Nullable UnreachedPeriod unreachedPeriod;
 
     private RegionControl(
-            NodeContext context,
-            ReplicatedLog log,
-            RegionStateMachine state,
-            RegionObservations observations,
-            ListedRoundFetcher roundFetcher) {
-        this.roundFetcher = roundFetcher;
+            NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
         roundConfirmer = new RoundConfirmer(context, context.runtime()::haltNode);
         this.log = log;
         this.state = state;
@@ -77,10 +71,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      */
     public static RegionControl startControl(
             NodeContext context, RegionStateMachine state, RegionObservations observations) throws IOException {
-        var roundFetcher = new ListedRoundFetcher(context);
-        state.setListedRoundSource(roundFetcher);
         ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
-        var regionControl = new RegionControl(context, log, state, observations, roundFetcher);
+        var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
         log.addLeaderDuty("clock", regionControl::isClockValid);
         regionControl.startTasks();
@@ -201,7 +193,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     @Override
     public void close() {
         tasks.close();
-        roundFetcher.close();
         log.close();
     }
 

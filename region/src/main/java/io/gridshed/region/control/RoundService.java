@@ -6,7 +6,6 @@ import io.gridshed.core.selection.RoundBasis;
 import io.gridshed.core.selection.RoundExpander;
 import io.gridshed.core.selection.RoundMismatchException;
 import io.gridshed.server.region.proto.DerivedRound;
-import io.gridshed.server.region.proto.GetAppliedRoundRequest;
 import io.gridshed.server.region.proto.RegionRoundServiceGrpc;
 import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
@@ -14,7 +13,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Answers the {@link RoundConfirmer} and the {@link ListedRoundFetcher} of the cell's other nodes. */
+/** Answers the {@link RoundConfirmer} of the cell's other nodes. */
 final class RoundService extends RegionRoundServiceGrpc.RegionRoundServiceImplBase {
     private final RegionStateMachine state;
     private final Supplier<CompletableFuture<?>> startReadBarrier;
@@ -31,16 +30,6 @@ final class RoundService extends RegionRoundServiceGrpc.RegionRoundServiceImplBa
                 () -> DerivedRound.newBuilder()
                         .setChecksum(deriveChecksum(compact))
                         .build());
-    }
-
-    @Override
-    public void getAppliedRound(GetAppliedRoundRequest request, StreamObserver<RoundEntry> observer) {
-        RoundEntry compact = request.getCompactRound();
-        RpcResponses.sendResponse(
-                observer,
-                () -> state.findEvent(compact.getEventId())
-                        .flatMap(event -> event.findListedRound(request.getLogIndex(), compact))
-                        .orElseThrow(Status.NOT_FOUND::asRuntimeException));
     }
 
     private int deriveChecksum(RoundEntry compact) {

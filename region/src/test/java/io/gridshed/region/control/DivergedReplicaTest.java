@@ -12,7 +12,6 @@ import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.dispatch.RoundPlanner;
-import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
@@ -50,7 +49,6 @@ class DivergedReplicaTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final int DEVICE_COUNT = 2000;
-    private static final int UNCONFIRMED_FORMAT_VERSION = 3;
     private static final EventSpec SPEC = EventSpec.newBuilder()
             .setEventId("E1")
             .setRevision(1)
@@ -114,34 +112,9 @@ class DivergedReplicaTest {
     }
 
     @Test
-    void takesACancelAfterAnUnconfirmedRoundOfAWrongProposerAlsoAtAReplay() {
-        RoundEntry round = wrong.planCompactRound();
-        wrong.applyUnconfirmedRound(round);
-        correct.getState().setListedRoundSource(new ListedRoundFetcher(contexts.get(1)));
-
-        correct.applyUnconfirmedRound(round);
-        servers.forEach(RpcServer::close);
-        var restarted = new Replica(DEVICE_COUNT - 100);
-        restarted.getState().setListedRoundSource(new ListedRoundFetcher(contexts.get(1)));
-        restarted.applyUnconfirmedRound(round);
-
-        for (Replica replica : List.of(correct, restarted)) {
-            assertThat(replica.getEvent().assignedDevices())
-                    .hasSize(400)
-                    .isEqualTo(wrong.getEvent().assignedDevices());
-            assertThat(Bitmaps.decodeBitmaps(replica.getEvent().design().getStratumBitPlanesList()))
-                    .isEqualTo(Bitmaps.decodeBitmaps(wrong.getEvent().design().getStratumBitPlanesList()));
-            replica.applyEntry(replica.createEntry()
-                    .setEventSpec(SPEC.toBuilder().setRevision(2).setIsCancelled(true)));
-            assertThat(replica.getEvent().assignedDevices()).isEmpty();
-        }
-    }
-
-    @Test
     void stopsAWrongReplicaAtAConfirmedRound() {
         RoundEntry round = correct.planCompactRound();
         correct.applyEntry(correct.createEntry().setRound(round));
-        wrong.getState().setListedRoundSource(new ListedRoundFetcher(contexts.getFirst()));
 
         assertThatThrownBy(() -> wrong.applyEntry(wrong.createEntry().setRound(round)))
                 .isInstanceOf(RoundMismatchException.class);
@@ -191,11 +164,6 @@ class DivergedReplicaTest {
             RoundEntry planned =
                     new RoundPlanner(observations, DispatchSettings.DEFAULT).planRound(getEvent(), START_MILLIS, 1);
             return RoundCompactor.compactRound(getEvent().createRoundBasis(state.getCandidateTable()), planned);
-        }
-
-        void applyUnconfirmedRound(RoundEntry round) {
-            applyEntry(
-                    createEntry().setFormatVersion(UNCONFIRMED_FORMAT_VERSION).setRound(round));
         }
     }
 }

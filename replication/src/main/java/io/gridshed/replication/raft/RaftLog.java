@@ -76,6 +76,7 @@ public final class RaftLog implements ReplicatedLog {
     private static final long NOT_LEADING = -1;
 
     private final LogOptions options;
+    private final StateMachine stateMachine;
     private final ReplicaDirectory directory;
     private final VoteFilter voteFilter = new VoteFilter();
     private final Leadership leadership = new Leadership();
@@ -216,6 +217,7 @@ public final class RaftLog implements ReplicatedLog {
     private RaftLog(LogOptions options, StateMachine stateMachine, CompletableFuture<?> precondition)
             throws IOException {
         this.options = options;
+        this.stateMachine = stateMachine;
         directory = openDirectory(options);
         timerThread = createExecutor(options.groupName() + "-timer");
         senderThread = createExecutor(options.groupName() + "-sender");
@@ -335,7 +337,10 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
-        return proposeEntry(entry);
+        return stateMachine.isMigrationPending()
+                ? CompletableFuture.failedFuture(
+                        new LogUnavailableException("Log " + options.groupName() + " has not caught up yet"))
+                : proposeEntry(entry);
     }
 
     @Override
@@ -485,6 +490,7 @@ public final class RaftLog implements ReplicatedLog {
             }
             new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
+            commitCheckpoint();
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
@@ -493,6 +499,17 @@ public final class RaftLog implements ReplicatedLog {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {
             failLog(e);
+        }
+    }
+
+    /** A replica that cannot migrate fails before it proposes, so the earlier release can still open the log. */
+    private void commitCheckpoint() throws InterruptedException, ExecutionException {
+        while (stateMachine.isMigrationPending()) {
+            if (proposeEntry(stateMachine.prepareCheckpoint())
+                    .handle((_, failure) -> failure != null)
+                    .get()) {
+                Thread.sleep(RETRY_DELAY);
+            }
         }
     }
 

@@ -178,7 +178,8 @@ final class StateMachineAdapter extends BaseStateMachine {
     }
 
     private void startSnapshotIfDue() {
-        if (!schedule.isDue() || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
+        boolean isDue = schedule.isDue() || stateMachine.isSnapshotRequired();
+        if (!isDue || !snapshotWrite.isDone() || snapshots.isTransferActive()) {
             return;
         }
         TermIndex lastEntry = getLastAppliedTermIndex();

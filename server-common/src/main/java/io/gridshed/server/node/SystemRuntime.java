@@ -34,7 +34,9 @@ final class SystemRuntime implements NodeRuntime {
 
     @Override
     public ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
-        return RaftLog.startLog(context.getLogOptions(kind), stateMachine);
+        return RaftLog.startLog(
+                context.getLogOptions(kind),
+                LogMigrations.wrapStateMachine(kind, stateMachine, context.dataDirectory()));
     }
 
     @Override

@@ -1,9 +1,9 @@
-package io.gridshed.core.region;
+package io.gridshed.migration.v4.region;
 
 import com.google.common.collect.ImmutableSortedMap;
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.region.proto.LocalAction;
-import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.migration.v4.device.DeviceFieldV4;
+import io.gridshed.migration.v4.proto.RegionModelV4.LocalAction;
+import io.gridshed.migration.v4.proto.RegionModelV4.LocalAuditRecord;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -14,21 +14,21 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>A replay of a version 1 round makes its devices waivable, but a version 1 snapshot that contains the round does not.
  * The replay cannot omit that, because waivers of versions 2 and 3 that follow it in a log have taken effect.
  */
-final class Version4Migration {
-    private Version4Migration() {}
+final class Version4MigrationV4 {
+    private Version4MigrationV4() {}
 
-    static void migrateState(RegionData data, int entryVersion, long timeMillis) {
+    static void migrateState(RegionDataV4 data, int entryVersion, long timeMillis) {
         if (entryVersion < 4 || data.header.getIsMigratedToVersion4()) {
             return;
         }
-        for (RegionEvent event : data.events.getEvents()) {
-            TrackedEvent tracked = data.events.findEvent(event.getEventId()).orElseThrow();
-            data.events.putEvent(tracked.withUsage(
-                    new EventUsage(new RoaringBitmap(), 0, tracked.usage().waivedDevices(), ImmutableSortedMap.of())));
+        for (RegionEventV4 event : data.events.getEvents()) {
+            TrackedEventV4 tracked = data.events.findEvent(event.getEventId()).orElseThrow();
+            data.events.putEvent(tracked.withUsage(new EventUsageV4(
+                    new RoaringBitmap(), 0, tracked.usage().waivedDevices(), ImmutableSortedMap.of())));
         }
         data.events.publishEvents();
         for (int deviceIndex = 0; deviceIndex < data.registry.getDeviceCount(); deviceIndex++) {
-            data.devices.setValue(DeviceField.PREVIOUS_RELEASE_SECONDS, deviceIndex, 0);
+            data.devices.setValue(DeviceFieldV4.PREVIOUS_RELEASE_SECONDS, deviceIndex, 0);
         }
         data.restrictions.getRestrictions().forEach(active -> reportFormerMembers(data, active, timeMillis));
         data.header = data.header.toBuilder().setIsMigratedToVersion4(true).build();
@@ -36,10 +36,10 @@ final class Version4Migration {
 
     /** The center's entries of version 1 did not record that a device stays covered after it has left a restricted home. */
     private static void reportFormerMembers(
-            RegionData data, RestrictionStore.ActiveRestriction active, long timeMillis) {
+            RegionDataV4 data, RestrictionStoreV4.ActiveRestriction active, long timeMillis) {
         List<String> homeIds = active.restriction().getHomeIdsList();
         RoaringBitmap formerMembers =
-                RoaringBitmap.andNot(active.devices(), data.devices.findDevicesByName(DeviceField.HOME, homeIds));
+                RoaringBitmap.andNot(active.devices(), data.devices.findDevicesByName(DeviceFieldV4.HOME, homeIds));
         if (homeIds.isEmpty() || formerMembers.isEmpty()) {
             return;
         }

@@ -1,0 +1,77 @@
+package io.gridshed.migration;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.migration.v4.center.CenterStateV4;
+import io.gridshed.migration.v4.center.ResultVersionChainsV4;
+import io.gridshed.migration.v4.proto.CenterLogV4;
+import io.gridshed.replication.MessageFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Replays a center's log of format versions 1 to 4, and converts its state. */
+public final class CenterMigration implements ReleasedStateMachine {
+    private static final String FILE_NAME = "center.pb";
+
+    private CenterStateV4 state = new CenterStateV4(new ResultVersionChainsV4());
+
+    CenterMigration() {}
+
+    /** Returns {@code live} with the ability to start from an earlier release's log. */
+    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory) {
+        return new MigratingStateMachine(live, CenterMigration::new, FILE_NAME, nodeDirectory);
+    }
+
+    private static List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps() {
+        List<MigrationStep<CenterStateV4, SnapshotRecord>> steps = new ArrayList<>();
+        steps.add(new DeviceColumnStep<>(
+                SnapshotRecord::getDevicePage,
+                page -> SnapshotRecord.newBuilder().setDevicePage(page).build()));
+        return steps;
+    }
+
+    CenterStateV4 getState() {
+        return state;
+    }
+
+    @Override
+    public List<SnapshotRecord> convertState() {
+        List<SnapshotRecord> records =
+                SnapshotConverter.convertParts(state, state.captureSnapshot(), SnapshotRecord.parser(), listSteps());
+        SnapshotRecord.Builder header = records.getFirst().toBuilder();
+        header.getHeaderBuilder().setFormatVersion(CenterState.FORMAT.currentVersion());
+        records.set(0, header.build());
+        return records;
+    }
+
+    @Override
+    public byte[] applyEntry(long index, byte[] entry) {
+        return state.applyEntry(parseMessage(CenterLogV4.CenterEntry.parser(), entry, "The entry at index=" + index));
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        var records = state.captureSnapshot();
+        return directory -> MessageFiles.writeMessages(directory.resolve(FILE_NAME), records);
+    }
+
+    @Override
+    public void restoreSnapshot(Path directory) throws IOException {
+        var restored = new CenterStateV4(new ResultVersionChainsV4());
+        MessageFiles.readMessages(directory.resolve(FILE_NAME), CenterLogV4.SnapshotRecord.parser(), records -> {
+            CenterLogV4.SnapshotRecord record;
+            do {
+                checkArgument(records.hasNext(), "The snapshot ends before its last record");
+                record = records.next();
+                restored.restoreRecord(record);
+            } while (!record.hasResultVersions());
+        });
+        state = restored;
+    }
+}

@@ -1,0 +1,88 @@
+package io.gridshed.migration;
+
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.migration.v4.proto.ControlLogV4;
+import io.gridshed.migration.v4.proto.RegionSnapshotV4;
+import io.gridshed.migration.v4.region.RegionStateMachineV4;
+import io.gridshed.replication.MessageFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Replays a control log of format versions 1 to 4, and converts its state. */
+public final class ControlMigration implements ReleasedStateMachine {
+    private static final String FILE_NAME = "region-state.pb";
+
+    private final RegionStateMachineV4 state = new RegionStateMachineV4();
+
+    ControlMigration(Path nodeDirectory) {
+        state.setListedRoundSource((logIndex, compact) -> readListedRound(nodeDirectory, logIndex, compact));
+    }
+
+    /** Returns {@code live} with the ability to start from an earlier release's log. */
+    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory) {
+        return new MigratingStateMachine(live, () -> new ControlMigration(nodeDirectory), FILE_NAME, nodeDirectory);
+    }
+
+    private static List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps() {
+        List<MigrationStep<RegionStateMachineV4, SnapshotPart>> steps = new ArrayList<>();
+        steps.add(new DeviceColumnStep<>(part -> part, page -> page));
+        return steps;
+    }
+
+    RegionStateMachineV4 getState() {
+        return state;
+    }
+
+    @Override
+    public List<SnapshotPart> convertState() {
+        RegionStateMachineV4 released = state.toVersion4();
+        List<SnapshotPart> parts = SnapshotConverter.convertParts(
+                released, released.captureSnapshot(), SnapshotPart.parser(), listSteps());
+        SnapshotPart.Builder header = parts.getFirst().toBuilder();
+        header.getHeaderBuilder().setFormatVersion(RegionStateMachine.FORMAT.currentVersion());
+        parts.set(0, header.build());
+        return parts;
+    }
+
+    @Override
+    public byte[] applyEntry(long index, byte[] entry) {
+        return state.applyEntry(
+                        index, parseMessage(ControlLogV4.ControlEntry.parser(), entry, "The entry at index=" + index))
+                .toByteArray();
+    }
+
+    @Override
+    public Snapshot captureSnapshot() {
+        var parts = state.captureSnapshot();
+        return directory -> MessageFiles.writeMessages(directory.resolve(FILE_NAME), parts);
+    }
+
+    @Override
+    public void restoreSnapshot(Path directory) throws IOException {
+        MessageFiles.readMessages(
+                directory.resolve(FILE_NAME), RegionSnapshotV4.SnapshotPart.parser(), state::restoreSnapshot);
+    }
+
+    /** Release f5ea7f3c stored such a file for a round of version 3 that its replica could not derive. */
+    private static Optional<ControlLogV4.RoundEntry> readListedRound(
+            Path nodeDirectory, long logIndex, ControlLogV4.RoundEntry compact) {
+        Path file = nodeDirectory.resolve("listed-round-%d-%08x.pb"
+                .formatted(logIndex, compact.getDerivation().getChecksum()));
+        try {
+            return Files.exists(file)
+                    ? Optional.of(ControlLogV4.RoundEntry.parseFrom(Files.readAllBytes(file)))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read file=" + file, e);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Replays the logs of earlier releases, and converts their state to the present formats. */
+@NullMarked
+package io.gridshed.migration;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,36 @@
+package io.gridshed.migration.v4.center;
+
+import io.gridshed.migration.v4.proto.CenterLogV4.Decision;
+import io.gridshed.migration.v4.proto.CenterLogV4.DeviceBatch;
+import io.gridshed.migration.v4.proto.CenterLogV4.ImportAttempt;
+import java.util.Optional;
+
+/**
+ * Keeps a node that was paused during an import from committing it after another node has, which would undo the changes
+ * in between. Complete attempts are stored as decisions, under keys with spaces, which no idempotency key has.
+ */
+record ImportAttemptsV4(RecordMapV4<Decision> decisions, EnrollmentV4 enrollment) {
+    /** Returns a decision with a request_id if a complete attempt supersedes that of {@code batch}. */
+    Decision applyBatch(DeviceBatch batch) {
+        if (!batch.hasAttempt()) {
+            return enrollment.importDevices(batch);
+        }
+        ImportAttempt attempt = batch.getAttempt();
+        String fileKey = "import " + attempt.getFileHash();
+        String callerKey = fileKey + " " + attempt.getCaller();
+        Optional<Decision> newerAttempt = decisions
+                .findRecord(fileKey)
+                .filter(complete -> complete.getImportStartSequence() >= attempt.getStartSequence());
+        Optional<Decision> superseding = decisions.findRecord(callerKey).or(() -> newerAttempt);
+        if (superseding.isPresent()) {
+            return superseding.get();
+        }
+        if (!batch.getCompletesAttempt()) {
+            return enrollment.importDevices(batch);
+        }
+        Decision.Builder complete = Decision.newBuilder().setImportStartSequence(attempt.getStartSequence());
+        decisions.putRecord(complete.setRequestId(fileKey).build());
+        decisions.putRecord(complete.setRequestId(callerKey).build());
+        return Decision.getDefaultInstance();
+    }
+}

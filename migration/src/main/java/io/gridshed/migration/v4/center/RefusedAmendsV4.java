@@ -1,0 +1,54 @@
+package io.gridshed.migration.v4.center;
+
+import com.google.common.collect.Maps;
+import io.gridshed.migration.v4.proto.CenterLogV4.EventRecord;
+import io.gridshed.migration.v4.proto.CenterLogV4.Share;
+import java.util.Collection;
+
+/** Takes back the amends that no region applied, because the event was over there when they arrived. */
+final class RefusedAmendsV4 {
+    private RefusedAmendsV4() {}
+
+    /** Stores the values of {@code current} in {@code amended}, until every region has answered. */
+    static void saveValues(EventRecord current, EventRecord.Builder amended) {
+        amended.addAmendedValuesBuilder()
+                .setAmendRevision(amended.getRevision())
+                .setTargetWatts(current.getTargetWatts())
+                .setStartMillis(current.getStartMillis())
+                .setEndMillis(current.getEndMillis())
+                .setRestoreWindowMillis(current.getRestoreWindowMillis())
+                .setRampInMillis(current.getRampInMillis())
+                .setCommandLimitPercent(current.getCommandLimitPercent())
+                .putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
+    }
+
+    static EventRecord revertRefusedAmends(EventRecord event) {
+        Collection<Share> shares = event.getSharesMap().values();
+        if (event.getAmendedValuesCount() == 0 || shares.stream().anyMatch(EventTableV4::isUndelivered)) {
+            return event;
+        }
+        int appliedRevision = shares.stream()
+                .mapToInt(EventTableV4::getLastAcceptedRevision)
+                .max()
+                .orElse(0);
+        EventRecord.Builder reverted = event.toBuilder().clearAmendedValues();
+        event.getAmendedValuesList().stream()
+                .filter(values -> values.getAmendRevision() > appliedRevision)
+                .findFirst()
+                .ifPresent(values -> {
+                    reverted.setTargetWatts(values.getTargetWatts())
+                            .setStartMillis(values.getStartMillis())
+                            .setEndMillis(values.getEndMillis())
+                            .setRestoreWindowMillis(values.getRestoreWindowMillis())
+                            .setRampInMillis(values.getRampInMillis())
+                            .setCommandLimitPercent(values.getCommandLimitPercent());
+                    values.getShareWattsMap()
+                            .forEach((region, watts) -> reverted.putShares(
+                                    region,
+                                    event.getSharesOrThrow(region).toBuilder()
+                                            .setWatts(watts)
+                                            .build()));
+                });
+        return reverted.build();
+    }
+}

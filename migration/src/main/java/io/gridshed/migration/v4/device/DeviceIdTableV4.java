@@ -1,0 +1,239 @@
+package io.gridshed.migration.v4.device;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkElementIndex;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ObjectArrays;
+import com.google.common.hash.Hashing;
+import com.google.common.math.IntMath;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps identifiers to dense indexes and back, in about 16 bytes per identifier plus its UTF-8 bytes.
+ *
+ * <p>Indexes are assigned from 0 in order of addition and are never reused, so the first {@code n} identifiers never
+ * change: a snapshot needs only {@link #getCount}. One thread adds; any thread reads without locks.
+ */
+public final class DeviceIdTableV4 {
+    public static final int NOT_FOUND = -1;
+    public static final int MAX_ID_BYTES = 64;
+
+    private static final int INDEX_MASK = (1 << 27) - 1;
+    private static final int MOVES_PER_ADDITION = 32;
+    private static final int PAGE_SHIFT = 16;
+    private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+
+    /** Each identifier is a length byte and its bytes, within one page. */
+    private volatile byte[][] pages = new byte[0][];
+
+    private int nextAddress;
+    private final IntColumnV4 addresses = new IntColumnV4();
+
+    /**
+     * Open addressing with linear probing. A slot is 0, or holds index + 1 under the top bits of the identifier's hash,
+     * which save two cache misses on most collisions.
+     */
+    private volatile AtomicIntegerArray slots = new AtomicIntegerArray(16);
+
+    private volatile int count;
+
+    /** The larger table that {@link #growSlots} is filling, and how many identifiers it has. */
+    private @Nullable AtomicIntegerArray nextSlots;
+
+    private int movedCount;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedContents;
+
+    /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
+    public static boolean isValidId(String id) {
+        return !id.isEmpty() && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    /** Returns the index of {@code id}, or {@link #NOT_FOUND}. */
+    public int findIndex(String id) {
+        byte[] bytes = id.getBytes(UTF_8);
+        return findIndex(bytes, 0, bytes.length);
+    }
+
+    /** Returns the index of the identifier with these UTF-8 bytes, or {@link #NOT_FOUND}. */
+    public int findIndex(byte[] bytes, int offset, int length) {
+        return findHashedIndex(bytes, offset, length, computeHash(bytes, offset, length));
+    }
+
+    /** Loads the slots of {@code ids} into the processor's cache. These misses overlap, unlike those of separate lookups. */
+    void prefetchSlots(List<String> ids) {
+        var hashes = new int[ids.size()];
+        for (int position = 0; position < hashes.length; position++) {
+            byte[] bytes = ids.get(position).getBytes(UTF_8);
+            hashes[position] = computeHash(bytes, 0, bytes.length);
+        }
+        AtomicIntegerArray currentSlots = slots;
+        int contents = 0;
+        for (int hash : hashes) {
+            contents |= currentSlots.getPlain(hash & (currentSlots.length() - 1));
+        }
+        prefetchedContents = contents;
+    }
+
+    private int findHashedIndex(byte[] bytes, int offset, int length, int hash) {
+        AtomicIntegerArray currentSlots = slots;
+        int mask = currentSlots.length() - 1;
+        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+            int content = currentSlots.getAcquire(slot);
+            int index = (content & INDEX_MASK) - 1;
+            if (content == 0 || (((content ^ hash) & ~INDEX_MASK) == 0 && hasBytes(index, bytes, offset, length))) {
+                return index;
+            }
+        }
+    }
+
+    public String getId(int index) {
+        return new String(getIdBytes(index), UTF_8);
+    }
+
+    /** Returns a copy of the identifier's UTF-8 bytes. */
+    public byte[] getIdBytes(int index) {
+        int address = addresses.getValue(checkElementIndex(index, count));
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        return Arrays.copyOfRange(page, start + 1, start + 1 + page[start]);
+    }
+
+    /** Returns the index of {@code id}, and adds it first if it is new. It must satisfy {@link #isValidId}. */
+    public int addId(String id) {
+        byte[] bytes = id.getBytes(UTF_8);
+        checkArgument(
+                bytes.length > 0 && bytes.length <= MAX_ID_BYTES, "id=%s must have 1 to %s bytes", id, MAX_ID_BYTES);
+        int hash = computeHash(bytes, 0, bytes.length);
+        int index = findHashedIndex(bytes, 0, bytes.length, hash);
+        if (index != NOT_FOUND) {
+            return index;
+        }
+        index = count;
+        checkState(index < INDEX_MASK, "The table is full at count=%s", index);
+        growSlots();
+        addresses.setValue(index, storeBytes(bytes));
+        count = index + 1;
+        insertIndex(slots, index, hash);
+        return index;
+    }
+
+    /** Returns the used part of each page, for the first {@code idCount} identifiers. The stream is lazy. */
+    Stream<ByteString> encodePages(int idCount) {
+        if (idCount == 0) {
+            return Stream.empty();
+        }
+        int endAddress = addresses.getValue(idCount - 1) + 1 + getIdBytes(idCount - 1).length;
+        return IntStream.range(0, Math.ceilDiv(endAddress, PAGE_BYTES))
+                .mapToObj(pageIndex -> ByteString.copyFrom(
+                        pages[pageIndex], 0, Math.min(PAGE_BYTES, endAddress - pageIndex * PAGE_BYTES)));
+    }
+
+    /** Appends a page of {@link #encodePages}. Its identifiers can be found only after {@link #rebuildSlots}. */
+    void restorePage(ByteString image) {
+        checkArgument(image.size() <= PAGE_BYTES, "No page of identifiers has sizeBytes=%s", image.size());
+        byte[] page = appendPage();
+        image.copyTo(page, 0);
+        int index = count;
+        int start = 0;
+        for (; start < image.size() && page[start] != 0; start += 1 + page[start]) {
+            checkArgument(
+                    page[start] > 0 && start + page[start] < image.size(), "Invalid identifier at index=%s", index);
+            addresses.setValue(index++, nextAddress + start);
+        }
+        nextAddress += start;
+        count = index;
+    }
+
+    private byte[] appendPage() {
+        var page = new byte[PAGE_BYTES];
+        nextAddress = pages.length * PAGE_BYTES;
+        pages = ObjectArrays.concat(pages, page);
+        return page;
+    }
+
+    private int storeBytes(byte[] bytes) {
+        int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
+        if (allocatedBytes - nextAddress <= bytes.length) {
+            appendPage();
+        }
+        int address = nextAddress;
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        page[start] = (byte) bytes.length;
+        System.arraycopy(bytes, 0, page, start + 1, bytes.length);
+        nextAddress += 1 + bytes.length;
+        return address;
+    }
+
+    /** Replaces the slots with a table that has room for another identifier. */
+    void rebuildSlots() {
+        var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(2 * (count + 1)));
+        insertRange(newSlots, 0, count);
+        slots = newSlots;
+    }
+
+    /** Doubles the table when it is half full. The last additions before that share the work, so that no entry stalls its log. */
+    private void growSlots() {
+        int freeCount = slots.length() / 2 - count;
+        if (freeCount > count / MOVES_PER_ADDITION) {
+            return;
+        }
+        AtomicIntegerArray larger = nextSlots == null ? new AtomicIntegerArray(2 * slots.length()) : nextSlots;
+        int endIndex = movedCount + (count - movedCount) / (freeCount + 1);
+        insertRange(larger, movedCount, endIndex);
+        nextSlots = freeCount == 0 ? null : larger;
+        movedCount = freeCount == 0 ? 0 : endIndex;
+        if (freeCount == 0) {
+            slots = larger;
+        }
+    }
+
+    private void insertRange(AtomicIntegerArray target, int firstIndex, int endIndex) {
+        // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
+        int[] hashes = new int[endIndex - firstIndex];
+        for (int offset = 0; offset < hashes.length; offset++) {
+            int address = addresses.getValue(firstIndex + offset);
+            byte[] page = pages[address >>> PAGE_SHIFT];
+            int start = address & (PAGE_BYTES - 1);
+            hashes[offset] = computeHash(page, start + 1, page[start]);
+        }
+        for (int offset = 0; offset < hashes.length; offset++) {
+            insertIndex(target, firstIndex + offset, hashes[offset]);
+        }
+    }
+
+    private boolean hasBytes(int index, byte[] bytes, int offset, int length) {
+        int address = addresses.getValue(index);
+        byte[] page = pages[address >>> PAGE_SHIFT];
+        int start = address & (PAGE_BYTES - 1);
+        return Arrays.equals(page, start + 1, start + 1 + page[start], bytes, offset, offset + length);
+    }
+
+    private static void insertIndex(AtomicIntegerArray slots, int index, int hash) {
+        int mask = slots.length() - 1;
+        int slot = hash & mask;
+        while (slots.getPlain(slot) != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots.setRelease(slot, (hash & ~INDEX_MASK) | (index + 1));
+    }
+
+    private static int computeHash(byte[] bytes, int offset, int length) {
+        return Hashing.murmur3_32_fixed().hashBytes(bytes, offset, length).asInt();
+    }
+}

@@ -1,0 +1,168 @@
+package io.gridshed.migration.v4.device;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/**
+ * A growable {@code int} array in which every element is 0 until it is set.
+ *
+ * <p>One thread writes; any thread reads without locks. Pages are copied on write, so {@link #createSnapshot} costs one
+ * reference per page. A page is a {@code byte[]}, {@code char[]} or {@code int[]}: the narrowest that has held all its
+ * values, since most columns are flags or small indexes.
+ */
+public final class IntColumnV4 {
+    private static final int PAGE_SHIFT = 14;
+    private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
+    private static final byte[] ZERO_PAGE = new byte[PAGE_SIZE];
+    private static final VarHandle BYTE_ELEMENT = MethodHandles.arrayElementVarHandle(byte[].class);
+    private static final VarHandle CHAR_ELEMENT = MethodHandles.arrayElementVarHandle(char[].class);
+    private static final VarHandle INT_ELEMENT = MethodHandles.arrayElementVarHandle(int[].class);
+
+    /** Replaced whole whenever a page is added or copied. */
+    private volatile Object[] pages;
+
+    /** The pages that no snapshot shares. */
+    private final BitSet writablePages = new BitSet();
+
+    public IntColumnV4() {
+        this(new Object[0]);
+    }
+
+    private IntColumnV4(Object[] pages) {
+        this.pages = pages;
+    }
+
+    public int getValue(int index) {
+        Object[] currentPages = pages;
+        int pageIndex = index >>> PAGE_SHIFT;
+        return pageIndex < currentPages.length ? readElement(currentPages[pageIndex], index & (PAGE_SIZE - 1)) : 0;
+    }
+
+    /** A reader that observes {@code value} also observes all earlier writes of this thread. */
+    public void setValue(int index, int value) {
+        if (getValue(index) == value) {
+            return;
+        }
+        int pageIndex = index >>> PAGE_SHIFT;
+        int valueBytes = getValueBytes(value);
+        if (!writablePages.get(pageIndex) || valueBytes > getElementBytes(pages[pageIndex])) {
+            copyPage(pageIndex, valueBytes);
+        }
+        writeElement(pages[pageIndex], index & (PAGE_SIZE - 1), value);
+    }
+
+    /** Returns an independent copy. Only the writing thread may call this. */
+    public IntColumnV4 createSnapshot() {
+        writablePages.clear();
+        return new IntColumnV4(pages);
+    }
+
+    /** Returns the index of the first element of each page that has been written. */
+    IntStream streamPageStarts() {
+        Object[] currentPages = pages;
+        return IntStream.range(0, currentPages.length)
+                .filter(pageIndex -> !currentPages[pageIndex].equals(ZERO_PAGE))
+                .map(pageIndex -> pageIndex << PAGE_SHIFT);
+    }
+
+    /** Returns the page that starts at {@code firstIndex}, with 1, 2 or 4 little-endian bytes per element. */
+    ByteString encodePage(int firstIndex) {
+        Object page = pages[firstIndex >>> PAGE_SHIFT];
+        ByteBuffer image =
+                ByteBuffer.allocate(PAGE_SIZE * getElementBytes(page)).order(ByteOrder.LITTLE_ENDIAN);
+        switch (page) {
+            case byte[] bytes -> image.put(0, bytes);
+            case char[] chars -> image.asCharBuffer().put(chars);
+            default -> image.asIntBuffer().put((int[]) page);
+        }
+        return ByteString.copyFrom(image);
+    }
+
+    /** Replaces a page with the result of {@link #encodePage}. */
+    void restorePage(int firstIndex, ByteString image) {
+        Object page = allocatePage(image.size() / PAGE_SIZE);
+        checkArgument(
+                firstIndex % PAGE_SIZE == 0 && image.size() == PAGE_SIZE * getElementBytes(page),
+                "No column page has firstIndex=%s and sizeBytes=%s",
+                firstIndex,
+                image.size());
+        ByteBuffer source = image.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        switch (page) {
+            case byte[] bytes -> source.get(bytes);
+            case char[] chars -> source.asCharBuffer().get(chars);
+            default -> source.asIntBuffer().get((int[]) page);
+        }
+        replacePage(firstIndex >>> PAGE_SHIFT, page);
+    }
+
+    private void copyPage(int pageIndex, int minElementBytes) {
+        Object source = pageIndex < pages.length ? pages[pageIndex] : ZERO_PAGE;
+        int elementBytes = Math.max(minElementBytes, getElementBytes(source));
+        Object copy = allocatePage(elementBytes);
+        if (elementBytes == getElementBytes(source)) {
+            System.arraycopy(source, 0, copy, 0, PAGE_SIZE);
+        } else {
+            for (int offset = 0; offset < PAGE_SIZE; offset++) {
+                writeElement(copy, offset, readElement(source, offset));
+            }
+        }
+        replacePage(pageIndex, copy);
+    }
+
+    private void replacePage(int pageIndex, Object page) {
+        Object[] newPages = Arrays.copyOf(pages, Math.max(pages.length, pageIndex + 1));
+        Arrays.fill(newPages, pages.length, newPages.length, ZERO_PAGE);
+        newPages[pageIndex] = page;
+        pages = newPages;
+        writablePages.set(pageIndex);
+    }
+
+    private static Object allocatePage(int elementBytes) {
+        return switch (elementBytes) {
+            case Byte.BYTES -> new byte[PAGE_SIZE];
+            case Character.BYTES -> new char[PAGE_SIZE];
+            default -> new int[PAGE_SIZE];
+        };
+    }
+
+    private static int getValueBytes(int value) {
+        if (value >>> Byte.SIZE == 0) {
+            return Byte.BYTES;
+        }
+        return value >>> Character.SIZE == 0 ? Character.BYTES : Integer.BYTES;
+    }
+
+    private static int getElementBytes(Object page) {
+        if (page instanceof byte[]) {
+            return Byte.BYTES;
+        }
+        return page instanceof char[] ? Character.BYTES : Integer.BYTES;
+    }
+
+    private static int readElement(Object page, int offset) {
+        if (page instanceof byte[] bytes) {
+            return Byte.toUnsignedInt((byte) BYTE_ELEMENT.getAcquire(bytes, offset));
+        }
+        return page instanceof char[] chars
+                ? (char) CHAR_ELEMENT.getAcquire(chars, offset)
+                : (int) INT_ELEMENT.getAcquire((int[]) page, offset);
+    }
+
+    private static void writeElement(Object page, int offset, int value) {
+        if (page instanceof byte[] bytes) {
+            BYTE_ELEMENT.setRelease(bytes, offset, (byte) value);
+        } else if (page instanceof char[] chars) {
+            CHAR_ELEMENT.setRelease(chars, offset, (char) value);
+        } else {
+            INT_ELEMENT.setRelease((int[]) page, offset, value);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.gridshed.migration.v4.device;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The devices that have each value of one column, so that a narrow scope needs no scan. Thread-safe. */
+final class LabelIndexV4 {
+    private static final int MAX_PENDING_COUNT = 1 << 16;
+
+    private final Int2ObjectMap<RoaringBitmap> devicesByValue = new Int2ObjectOpenHashMap<>();
+
+    /**
+     * Additions, as a value above a device index. An import visits thousands of bitmaps in random order, and sorting its additions
+     * saves most of their cache misses.
+     */
+    private final LongArrayList pendingAdditions = new LongArrayList();
+
+    /** The value 0 means no label, and is not indexed. */
+    synchronized void moveDevice(int deviceIndex, int oldValue, int newValue) {
+        if (oldValue != 0) {
+            applyPendingAdditions();
+            devicesByValue.get(oldValue).remove(deviceIndex);
+        }
+        if (newValue != 0) {
+            pendingAdditions.add((long) newValue << Integer.SIZE | deviceIndex);
+        }
+        if (pendingAdditions.size() == MAX_PENDING_COUNT) {
+            applyPendingAdditions();
+        }
+    }
+
+    private void applyPendingAdditions() {
+        LongArrays.unstableSort(pendingAdditions.elements(), 0, pendingAdditions.size());
+        for (int position = 0; position < pendingAdditions.size(); position++) {
+            long addition = pendingAdditions.getLong(position);
+            devicesByValue
+                    .computeIfAbsent((int) (addition >>> Integer.SIZE), (int _) -> new RoaringBitmap())
+                    .add((int) addition);
+        }
+        pendingAdditions.clear();
+    }
+
+    /** Returns a new bitmap of the devices that have one of {@code values}. */
+    synchronized RoaringBitmap findDevices(RoaringBitmap values) {
+        applyPendingAdditions();
+        return RoaringBitmap.or(values.stream()
+                .filter(devicesByValue::containsKey)
+                .mapToObj(devicesByValue::get)
+                .iterator());
+    }
+}

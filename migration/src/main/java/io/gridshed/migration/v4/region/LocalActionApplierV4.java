@@ -1,0 +1,157 @@
+package io.gridshed.migration.v4.region;
+
+import io.gridshed.migration.v4.device.DeviceFieldV4;
+import io.gridshed.migration.v4.proto.RegionModelV4.ControlResult;
+import io.gridshed.migration.v4.proto.RegionModelV4.EventSpec;
+import io.gridshed.migration.v4.proto.RegionModelV4.LocalAction;
+import io.gridshed.migration.v4.proto.RegionModelV4.LocalAuditRecord;
+import io.gridshed.migration.v4.proto.RegionModelV4.LocalCancel;
+import io.gridshed.migration.v4.proto.RegionModelV4.Rejection;
+import io.gridshed.migration.v4.proto.RegionModelV4.Restriction;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies an action from the region's own operator API, and appends it to the audit log in the same entry. */
+final class LocalActionApplierV4 {
+    private final RegionDataV4 data;
+    private final EntryContextV4 context;
+    private final int formatVersion;
+
+    LocalActionApplierV4(RegionDataV4 data, EntryContextV4 context, int formatVersion) {
+        this.formatVersion = formatVersion;
+        this.data = data;
+        this.context = context;
+    }
+
+    /**
+     * A repeated action changes nothing, and names the same events as the first. A restriction of a device that has left
+     * is rejected whole, because this region could never acknowledge it.
+     */
+    ControlResult applyAction(LocalAction action) {
+        Optional<LocalAuditRecord> earlier = data.auditLog.findRecord(action.getRequestId());
+        if (earlier.isEmpty() && data.revokedTokenIds.contains(action.getTokenId())) {
+            return context.createRejection(
+                    Rejection.REJECTION_TOKEN_REVOKED, "token_id=" + action.getTokenId() + " is revoked");
+        }
+        List<String> unownedIds = new ArrayList<>();
+        data.findOwnedDevices(action.getAddRestriction().getDeviceIdsList(), unownedIds::add);
+        if (earlier.isEmpty() && !unownedIds.isEmpty()) {
+            return context.createRejection(
+                    Rejection.REJECTION_UNKNOWN_DEVICE, "The region has no device_id=" + unownedIds.getFirst());
+        }
+        LocalAuditRecord record = earlier.orElseGet(() -> applyNewAction(action));
+        return context.createResult()
+                .addAllCancelledEventIds(record.getAction().getCancel().getEventIdsList())
+                .build();
+    }
+
+    /**
+     * Puts back the local restrictions that a wrong time has ended. The rebuild that follows brings only those that the
+     * center has merged.
+     */
+    void reinstateRestrictions(long timeMillis) {
+        for (LocalAuditRecord record : data.auditLog.getRecords(0, Integer.MAX_VALUE)) {
+            Restriction restriction = record.getAction().getAddRestriction();
+            if (restriction.getEndMillis() > timeMillis
+                    && data.restrictions
+                            .findRestriction(restriction.getRestrictionId())
+                            .isEmpty()) {
+                RoaringBitmap devices = RoaringBitmap.or(
+                        data.findOwnedDevices(restriction.getDeviceIdsList(), _ -> {}),
+                        data.findOwnedDevices(record.getDeviceIdsList(), _ -> {}),
+                        data.devices.findDevicesByName(DeviceFieldV4.HOME, restriction.getHomeIdsList()));
+                data.restrictions.addRestriction(restriction, devices);
+            }
+        }
+    }
+
+    private LocalAuditRecord applyNewAction(LocalAction action) {
+        LocalAuditRecord.Builder record = LocalAuditRecord.newBuilder()
+                .setTimeMillis(context.timeMillis())
+                .setAction(action.toBuilder().clearTokenId());
+        switch (action.getActionCase()) {
+            case CANCEL -> {
+                LocalCancel cancel = cancelEvents(action.getCancel());
+                record.getActionBuilder().setCancel(cancel);
+                // The cancel of a restore or a reset has no token, and its rebuild resumes the events that it omits.
+                record.setCoversLaterRuns(formatVersion >= 4
+                        && cancel.getIsForAllEvents()
+                        && !action.getTokenId().isEmpty());
+                if (formatVersion > 1) {
+                    cancel.getEventIdsList()
+                            .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
+                }
+            }
+            case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
+            case REMOVE_RESTRICTIONS ->
+                data.restrictions.removeRestrictions(
+                        action.getRemoveRestrictions().getRestrictionIdsList());
+            case NARROW_RESTRICTION_ID ->
+                data.restrictions
+                        .findRestriction(action.getNarrowRestrictionId())
+                        .ifPresent(active -> uncoverOwnedDevices(active, record));
+            case RECORDED_ACTION, REFUSED_ACTION -> {}
+            case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
+        }
+        return data.auditLog.appendRecord(record);
+    }
+
+    private int findEffectiveRevision(String eventId) {
+        return data.events
+                .findEvent(eventId)
+                .map(tracked -> tracked.event().getEffectiveRevision())
+                .orElse(0);
+    }
+
+    /** Records the devices of the homes, which the center may have in other homes by the time of its merge. */
+    private void addRestriction(Restriction restriction, LocalAuditRecord.Builder record) {
+        new RestrictionApplierV4(data, context).addRestriction(restriction, _ -> true);
+        if (formatVersion > 1) {
+            for (int deviceIndex : data.devices.findDevicesByName(DeviceFieldV4.HOME, restriction.getHomeIdsList())) {
+                record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
+            }
+        }
+    }
+
+    /** Leaves the restriction in force for the homes and devices that this region does not have, but may get. */
+    private void uncoverOwnedDevices(RestrictionStoreV4.ActiveRestriction active, LocalAuditRecord.Builder record) {
+        Set<String> homeIds = new HashSet<>();
+        for (int deviceIndex : active.devices()) {
+            record.addDeviceIds(data.registry.getDeviceId(deviceIndex));
+            homeIds.add(data.registry.getHomeId(deviceIndex));
+        }
+        active.restriction().getHomeIdsList().stream().filter(homeIds::contains).forEach(record::addHomeIds);
+        data.restrictions.narrowRestriction(
+                active.getSummary().toBuilder()
+                        .addAllDeviceIds(record.getDeviceIdsList())
+                        .addAllHomeIds(record.getHomeIdsList())
+                        .build(),
+                active.devices());
+    }
+
+    /** Returns {@code cancel} with the identifiers of all events that it concerned. */
+    private LocalCancel cancelEvents(LocalCancel cancel) {
+        Set<String> eventIds = new LinkedHashSet<>();
+        cancel.getEventIdsList().forEach(eventId -> eventIds.addAll(data.events.listWithReplacementIds(eventId)));
+        if (cancel.getIsForAllEvents()) {
+            data.events
+                    .getUnfinishedEvents()
+                    .forEach(tracked -> eventIds.add(tracked.event().getEventId()));
+        }
+        var lifecycle = new EventLifecycleV4(data, context);
+        for (String eventId : eventIds) {
+            EventSpec spec = EventSpec.newBuilder()
+                    .setEventId(eventId)
+                    .setIsCancelled(true)
+                    .setCancelRampMillis(cancel.getRampMillis())
+                    .build();
+            lifecycle.cancelEvent(spec, true);
+        }
+        return cancel.toBuilder().clearEventIds().addAllEventIds(eventIds).build();
+    }
+}

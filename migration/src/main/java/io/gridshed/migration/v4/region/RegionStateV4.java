@@ -1,0 +1,103 @@
+package io.gridshed.migration.v4.region;
+
+import com.google.common.collect.ImmutableList;
+import io.gridshed.migration.v4.device.DeviceRegistryV4;
+import io.gridshed.migration.v4.proto.RegionModelV4.EarlierResults;
+import io.gridshed.migration.v4.proto.RegionModelV4.EventScope;
+import io.gridshed.migration.v4.proto.RegionModelV4.EventSpec;
+import io.gridshed.migration.v4.proto.RegionModelV4.Program;
+import io.gridshed.migration.v4.proto.RegionSnapshotV4.LogGap;
+import io.gridshed.migration.v4.selection.CandidateTableV4;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The committed control state of a region, as far as this node has applied it.
+ *
+ * <p>Any thread may read, without locks. The registry and shadow table are live views that stay valid when a snapshot
+ * is restored. A read that must observe every acknowledged change needs a read barrier first.
+ */
+public interface RegionStateV4 {
+    DeviceRegistryV4 getRegistry();
+
+    ShadowTableV4 getShadows();
+
+    /** Returns the log index of the last entry that is fully applied. Read barriers do not advance it. */
+    long getAppliedIndex();
+
+    /** Returns the highest region time in the applied log. */
+    long getLoggedTimeMillis();
+
+    /** Returns the ownership epoch, or 0 if the center has assigned none. */
+    long getEpoch();
+
+    /** Returns whether rounds are accepted: the region has an epoch and is not being rebuilt. */
+    boolean isDispatchEnabled();
+
+    /** Returns the send window of a read barrier that has just completed. */
+    Duration getSendWindow();
+
+    /** Returns all events, finished ones and tombstones included, oldest first. */
+    ImmutableList<RegionEventV4> getEvents();
+
+    Optional<RegionEventV4> findEvent(String eventId);
+
+    /** Returns which devices the event has waived or may waive; none if it is unknown. */
+    EventUsageV4 getUsage(String eventId);
+
+    /** Returns, by event, the adopted devices that it charged in an earlier region, and that cannot have begun by {@code timeMillis}. */
+    Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis);
+
+    /** Returns a new bitmap of the adopted devices that the event charged in an earlier region. */
+    RoaringBitmap findAdoptedCharges(String eventId);
+
+    /** Returns the devices whose rest, or whose handover from another region, waits for the confirmation of their release at {@code timeMillis}. */
+    RoaringBitmap findUnconfirmedReleases(long timeMillis);
+
+    /** Returns a new bitmap of the devices in {@code scope}, owned or not, without {@code excluded}. */
+    RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);
+
+    /**
+     * Returns a new bitmap of the {@code candidates} that a round of {@code spec} could hold at {@code timeMillis}: owned,
+     * in scope, not exempt or opted out, within their program's limits, and not assigned to an event from which it cannot
+     * take them. The event's own assigned devices are included.
+     */
+    RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis);
+
+    /** Returns {@link #filterEligibleDevices} of the event's whole scope. */
+    default RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
+        return filterEligibleDevices(spec, findDevicesInScope(spec.getScope(), new RoaringBitmap()), timeMillis);
+    }
+
+    /**
+     * Returns a new bitmap of the {@code candidates} that another event curtails between {@code timeMillis} and
+     * {@code beginMillis}. A round of {@code eventId} can take them only from {@code beginMillis} on.
+     */
+    RoaringBitmap findBusyDevices(String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis);
+
+    /** Returns the event's selected devices that have a duration limit, by the time at which they reach it. */
+    SortedMap<Long, RoaringBitmap> getLimitCohorts(String eventId);
+
+    /** Returns the newest version of the table. */
+    CandidateTableV4 getCandidateTable();
+
+    /** Returns how many devices of the table would change if their block were reindexed at {@code timeMillis}. */
+    CandidateTableV4.Staleness compareCandidateBlock(int blockIndex, long timeMillis);
+
+    /** Returns the program with this name, or one without limits if none is defined. */
+    Program getProgram(String name);
+
+    /** Returns the event's newest regional result version that the center listed at the last rebuild, or 0. */
+    int getListedResultVersion(String eventId);
+
+    /** Returns the default instance in a region's first cell. */
+    EarlierResults getEarlierResults();
+
+    List<LogGap> getLogGaps();
+
+    void addListener(RegionListenerV4 listener);
+}

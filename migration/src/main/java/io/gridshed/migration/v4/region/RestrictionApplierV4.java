@@ -1,0 +1,104 @@
+package io.gridshed.migration.v4.region;
+
+import io.gridshed.migration.v4.device.BitmapsV4;
+import io.gridshed.migration.v4.device.DeviceFieldV4;
+import io.gridshed.migration.v4.device.DeviceIdTableV4;
+import io.gridshed.migration.v4.proto.ControlLogV4.LocalOptOutEntry;
+import io.gridshed.migration.v4.proto.RegionModelV4.AssignmentCause;
+import io.gridshed.migration.v4.proto.RegionModelV4.ControlResult;
+import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
+import io.gridshed.migration.v4.proto.RegionModelV4.Restriction;
+import io.gridshed.migration.v4.proto.RegionModelV4.RestrictionKind;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies exemptions and opt-outs, and releases the devices concerned in the same entry. */
+final class RestrictionApplierV4 {
+    private final RegionDataV4 data;
+    private final EntryContextV4 context;
+
+    RestrictionApplierV4(RegionDataV4 data, EntryContextV4 context) {
+        this.data = data;
+        this.context = context;
+    }
+
+    /** @param isHomeCurrent false for a device whose stored home may be one that it has left */
+    ControlResult addRestriction(Restriction restriction, IntPredicate isHomeCurrent) {
+        ControlResult.Builder result = context.createResult();
+        RoaringBitmap devices = data.findOwnedDevices(restriction.getDeviceIdsList(), result::addSkippedDeviceIds);
+        devices.or(BitmapsV4.filterBitmap(
+                data.devices.findDevicesByName(DeviceFieldV4.HOME, restriction.getHomeIdsList()), isHomeCurrent));
+        Optional<Restriction> active = data.restrictions.addRestriction(restriction, devices);
+        if (active.isPresent()) {
+            result.setAddedCount(devices.getCardinality());
+            releaseDevices(active.get(), devices);
+        }
+        return result.build();
+    }
+
+    ControlResult applyLocalOptOuts(LocalOptOutEntry entry) {
+        var optedOut = new RoaringBitmap();
+        for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
+            if (isNewerOptOut(entry, position) && entry.getIsOptedOut(position)) {
+                optedOut.add(entry.getDeviceIndexes(position));
+            }
+        }
+        // A gateway withholds curtailments until it reads the device's counter, so the release is written first.
+        RoaringBitmap released =
+                data.events.releaseFromAllEvents(optedOut, AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT, context);
+        for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {
+            if (isNewerOptOut(entry, position)) {
+                int deviceIndex = entry.getDeviceIndexes(position);
+                data.devices.setValue(
+                        DeviceFieldV4.IS_OPTED_OUT_LOCALLY, deviceIndex, entry.getIsOptedOut(position) ? 1 : 0);
+                data.devices.setValue(DeviceFieldV4.OPT_OUT_COUNTER, deviceIndex, entry.getCounters(position));
+            }
+        }
+        return context.createResult()
+                .setReleasedCount(released.getCardinality())
+                .build();
+    }
+
+    /** Forgets the opt-out state of each device whose key {@code records} replace, since a new unit counts from 0. */
+    void resetLocalOptOuts(List<DeviceRecord> records) {
+        for (DeviceRecord record : records) {
+            int deviceIndex = record.getKeyGeneration() == 0
+                    ? DeviceIdTableV4.NOT_FOUND
+                    : data.registry.findDeviceIndex(record.getDeviceId());
+            if (deviceIndex != DeviceIdTableV4.NOT_FOUND
+                    && Integer.compareUnsigned(record.getKeyGeneration(), data.registry.getKeyGeneration(deviceIndex))
+                            > 0) {
+                data.devices.setValue(DeviceFieldV4.IS_OPTED_OUT_LOCALLY, deviceIndex, 0);
+                data.devices.setValue(DeviceFieldV4.OPT_OUT_COUNTER, deviceIndex, 0);
+            }
+        }
+    }
+
+    private boolean isNewerOptOut(LocalOptOutEntry entry, int position) {
+        int deviceIndex = entry.getDeviceIndexes(position);
+        return data.registry.isOwned(deviceIndex)
+                && (entry.getKeyGenerationsCount() == 0
+                        || entry.getKeyGenerations(position) == data.registry.getKeyGeneration(deviceIndex))
+                && (entry.getCounters(position) != 0 || context.formatVersion() >= 4)
+                && OptOutReportsV4.isNewer(
+                        entry.getCounters(position),
+                        entry.getIsOptedOut(position),
+                        data.registry.getOptOutCounter(deviceIndex),
+                        data.devices.getValue(DeviceFieldV4.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0);
+    }
+
+    private void releaseDevices(Restriction restriction, RoaringBitmap devices) {
+        AssignmentCause cause = restriction.getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION
+                ? AssignmentCause.ASSIGNMENT_CAUSE_EXEMPTION
+                : AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT;
+        if (restriction.getEventId().isEmpty()) {
+            data.events.releaseFromAllEvents(devices, cause, context);
+        } else {
+            data.events.listWithReplacementIds(restriction.getEventId()).stream()
+                    .flatMap(eventId -> data.events.findEvent(eventId).stream())
+                    .forEach(tracked -> data.events.stageRelease(tracked.event(), devices, cause, context));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.gridshed.migration.v4.region;
+
+import io.gridshed.migration.v4.device.BitmapsV4;
+import io.gridshed.migration.v4.device.DeviceFieldV4;
+import io.gridshed.migration.v4.device.DeviceTableV4;
+import io.gridshed.migration.v4.proto.RegionModelV4.EventScope;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Tests whether a device is in an event's scope. */
+final class ScopeFilterV4 {
+    private ScopeFilterV4() {}
+
+    static IntPredicate createFilter(EventScope scope, DeviceTableV4 devices) {
+        IntPredicate filter = _ -> true;
+        filter = requireNames(filter, devices, DeviceFieldV4.SUBSTATION, scope.getSubstationsList());
+        filter = requireNames(filter, devices, DeviceFieldV4.FEEDER, scope.getFeedersList());
+        if (scope.getDeviceTypesCount() == 0) {
+            return filter;
+        }
+        var deviceTypes = new RoaringBitmap();
+        scope.getDeviceTypesList().forEach(deviceType -> deviceTypes.add(deviceType.intValue()));
+        return requireValues(filter, devices, DeviceFieldV4.DEVICE_TYPE, deviceTypes);
+    }
+
+    /** Returns the devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
+    static RoaringBitmap findDevices(EventScope scope, DeviceTableV4 devices, RoaringBitmap excluded) {
+        RoaringBitmap labelled = RoaringBitmap.bitmapOfRange(0, devices.getPublishedCount());
+        if (scope.getFeedersCount() > 0) {
+            labelled.and(devices.findLabelledDevices(DeviceFieldV4.FEEDER, scope.getFeedersList()));
+        } else if (scope.getSubstationsCount() > 0) {
+            labelled.and(devices.findLabelledDevices(DeviceFieldV4.SUBSTATION, scope.getSubstationsList()));
+        }
+        labelled.andNot(excluded);
+        return scope.equals(EventScope.getDefaultInstance())
+                ? labelled
+                : BitmapsV4.filterBitmap(labelled, createFilter(scope, devices));
+    }
+
+    private static IntPredicate requireNames(
+            IntPredicate filter, DeviceTableV4 devices, DeviceFieldV4 field, List<String> names) {
+        return names.isEmpty() ? filter : requireValues(filter, devices, field, devices.findNameValues(field, names));
+    }
+
+    private static IntPredicate requireValues(
+            IntPredicate filter, DeviceTableV4 devices, DeviceFieldV4 field, RoaringBitmap values) {
+        return filter.and(deviceIndex -> values.contains(devices.getValue(field, deviceIndex)));
+    }
+}

@@ -1,0 +1,5 @@
+/** A region's control state machine of format versions 1 to 4. Its behavior must never change. */
+@NullMarked
+package io.gridshed.migration.v4.region;
+
+import org.jspecify.annotations.NullMarked;

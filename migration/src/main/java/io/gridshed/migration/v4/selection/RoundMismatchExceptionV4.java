@@ -1,0 +1,24 @@
+package io.gridshed.migration.v4.selection;
+
+import io.gridshed.migration.v4.proto.ControlLogV4.RoundEntry;
+
+/** This node derives other sets from a compact round than its proposer planned, so the state of one of them is wrong. */
+public final class RoundMismatchExceptionV4 extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    private final int derivedChecksum;
+
+    RoundMismatchExceptionV4(RoundEntry compact, int derivedChecksum) {
+        super("Round " + (compact.getPreviousRoundNumber() + 1) + " of event_id=" + compact.getEventId()
+                + " has checksum=" + compact.getDerivation().getChecksum() + ", but this node derives "
+                + derivedChecksum + " from table_log_index="
+                + compact.getDerivation().getTableLogIndex()
+                + ". Its state differs from the proposer's: see \"A node stops at a round's checksum\" in"
+                + " docs/runbooks.md");
+        this.derivedChecksum = derivedChecksum;
+    }
+
+    public int getDerivedChecksum() {
+        return derivedChecksum;
+    }
+}

@@ -1,0 +1,35 @@
+package io.gridshed.server.node;
+
+import io.gridshed.migration.CenterMigration;
+import io.gridshed.migration.ControlMigration;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The only user of the migration module. Every stored log and backup reaches a state machine through it. */
+public final class LogMigrations {
+    private LogMigrations() {}
+
+    /**
+     * Returns {@code live} with the ability to start from an earlier release's entries and snapshots.
+     *
+     * @param directory the node's directory, or another one for temporary files
+     */
+    public static StateMachine wrapStateMachine(LogKind kind, StateMachine live, Path directory) {
+        return switch (kind) {
+            case CENTER -> CenterMigration.wrapStateMachine(live, directory);
+            case CONTROL -> ControlMigration.wrapStateMachine(live, directory);
+            case READINGS -> live;
+        };
+    }
+
+    /** Loads a snapshot of any release into {@code live}, which no log is driving. */
+    public static void restoreSnapshot(LogKind kind, StateMachine live, Path snapshotDirectory, Path temporaryDirectory)
+            throws IOException {
+        StateMachine stateMachine = wrapStateMachine(kind, live, temporaryDirectory);
+        stateMachine.restoreSnapshot(snapshotDirectory);
+        if (stateMachine.isMigrationPending()) {
+            var _ = stateMachine.prepareCheckpoint();
+        }
+    }
+}
