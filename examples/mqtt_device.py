@@ -115,6 +115,12 @@ class Heater:
         self.advance_time()
         return True
 
+    def get_end_ms(self, curtailment: Message) -> int:
+        """Applies start_by_ms only to a curtailment that has not started."""
+        start_by_ms = 0 if self.is_curtailing else curtailment.get("start_by_ms", 0)
+        expires_at_ms = curtailment["expires_at_ms"]
+        return min(expires_at_ms, start_by_ms or expires_at_ms)
+
     def advance_time(self) -> None:
         now_ms = get_uptime_ms()
         elapsed_ms, self.metered_until_ms = now_ms - self.metered_until_ms, now_ms
@@ -122,7 +128,7 @@ class Heater:
         self.state.energy_j += power_w * elapsed_ms / 1000
         self.curtailed_ms += elapsed_ms if self.is_curtailing else 0
         lower, upper = self.get_time_bounds()
-        if self.curtailment and upper >= self.curtailment["expires_at_ms"]:
+        if self.curtailment and upper >= self.get_end_ms(self.curtailment):
             self.curtailment = None
             self.state.has_ended = True
             self.state.save_to(self.state_file)

@@ -46,6 +46,14 @@ class HeaterTest(unittest.TestCase):
         self.heater.apply_command(create_command(8))
         self.assertFalse(self.heater.is_curtailing)
 
+    def test_only_continues_a_curtailment_after_start_by(self) -> None:
+        late = {"start_by_ms": REGION_TIME_MS}
+        self.heater.apply_command(create_command(7) | late)
+        self.assertFalse(self.heater.is_curtailing)
+        self.heater.apply_command(create_command(8))
+        self.heater.apply_command(create_command(9) | late)
+        self.assertTrue(self.heater.is_curtailing)
+
     def test_discards_a_late_curtailment(self) -> None:
         self.uptime_ms = 9_000
         self.heater.apply_command(create_command(8))

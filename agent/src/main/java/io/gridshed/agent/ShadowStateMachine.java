@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for any transport, which commands the device applies and when the appliance curtails. Every safety rule of
- * the device is here: sequence numbers, the lease, {@code deliver_by} and the local opt-out.
+ * the device is here: sequence numbers, the lease, {@code deliver_by}, {@code start_by} and the local opt-out.
  */
 final class ShadowStateMachine {
     /** What became of a command. */
@@ -125,7 +125,7 @@ final class ShadowStateMachine {
         if (held == null) {
             return;
         }
-        if (clock.mayHaveReached(endMillis, nowMillis)) {
+        if (clock.mayHaveReached(endMillis, nowMillis) || (!isCurtailing && isTooLateToStart(held, nowMillis))) {
             // Ending comes first: a storage failure must not prolong a curtailment.
             dropCurtailment(nowMillis);
             storeState(durable.sequenceNumber(), true);
@@ -182,6 +182,10 @@ final class ShadowStateMachine {
                 && hasSameEffect
                 && previous.eventRevision() == state.eventRevision()
                 && previous.notBeforeMillis() == state.notBeforeMillis();
+    }
+
+    private boolean isTooLateToStart(DesiredState state, long nowMillis) {
+        return state.startByMillis() != 0 && clock.mayHaveReached(state.startByMillis(), nowMillis);
     }
 
     private boolean hasStartPassed(DesiredState state, long nowMillis) {

@@ -242,4 +242,39 @@ class ShadowRulesTest extends AgentTestBase {
 
         assertThat(home.curtailment).isNull();
     }
+
+    @Test
+    void startsBeforeStartBy() {
+        connectHome();
+        pushWithStartBy(network.nowMillis + 5000);
+        network.runFor(60_000);
+
+        assertThat(home.startTimes).hasSize(1);
+        assertThat(home.endTimes).isEmpty();
+    }
+
+    @Test
+    void confirmsButDoesNotStartAfterStartBy() {
+        connectHome();
+        pushWithStartBy(network.nowMillis);
+
+        assertThat(hasConfirmedDesired()).isTrue();
+        assertThat(home.startTimes).isEmpty();
+    }
+
+    @Test
+    void continuesARunningCurtailmentAfterStartBy() {
+        connectAndCurtail();
+        pushWithStartBy(network.nowMillis);
+
+        assertThat(hasConfirmedDesired()).isTrue();
+        assertThat(home.endTimes).isEmpty();
+    }
+
+    private void pushWithStartBy(long startByMillis) {
+        region.eventId = "E2";
+        region.setCurtailment();
+        region.desired = region.desired.withStartBy(startByMillis);
+        pushFromPrimary();
+    }
 }

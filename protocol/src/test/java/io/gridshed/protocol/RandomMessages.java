@@ -63,7 +63,8 @@ public final class RandomMessages {
                         action,
                         new ComfortLimit(drawInt(1000), drawInt(1000)),
                         drawTime(),
-                        drawTime()),
+                        drawTime(),
+                        random.nextBoolean() ? 0 : drawTime()),
                 drawTime());
     }
 

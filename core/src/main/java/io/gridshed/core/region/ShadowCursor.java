@@ -105,6 +105,11 @@ public final class ShadowCursor implements DesiredStateView {
     }
 
     @Override
+    public long startByMillis() {
+        return 0;
+    }
+
+    @Override
     public boolean isCurtailment() {
         return shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT;
     }

@@ -209,7 +209,8 @@ final class SyncResponder {
                 reply,
                 grants.budget().computeRequestIntervalMillis(sessions.getSessionCount()),
                 readings == null ? 0 : readings.getFirstIntervalStartMillis(),
-                sync.storedCount);
+                sync.storedCount,
+                state.startByMillis());
         sync.responder.sendReply(
                 reply, state.isCurtailment() ? barrier.writeDeadlineNanos() : clock.getDefaultWriteDeadlineNanos());
         if (status.isBehind(state)) {

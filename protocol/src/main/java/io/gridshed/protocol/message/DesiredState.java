@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventId the event that the state belongs to, or the empty string
  * @param notBeforeMillis the region time before which a curtailment does not start; 0 for immediately
  * @param expiresAtMillis the end of a curtailment's lease, in region time; a device ignores it in a release
+ * @param startByMillis the region time from which the curtailment only continues a running one; 0 for no such limit
  */
 public record DesiredState(
         SequenceNumber sequenceNumber,
@@ -16,7 +17,8 @@ public record DesiredState(
         Action action,
         ComfortLimit comfortLimit,
         long notBeforeMillis,
-        long expiresAtMillis)
+        long expiresAtMillis,
+        long startByMillis)
         implements DesiredStateView {
 
     public DesiredState {
@@ -24,6 +26,33 @@ public record DesiredState(
         Limits.checkRange("eventRevision", eventRevision, 0, Integer.MAX_VALUE);
         Limits.checkTime("notBeforeMillis", notBeforeMillis);
         Limits.checkTime("expiresAtMillis", expiresAtMillis);
+        Limits.checkTime("startByMillis", startByMillis);
+    }
+
+    /** Creates a state without {@code startByMillis}. */
+    public DesiredState(
+            SequenceNumber sequenceNumber,
+            String eventId,
+            int eventRevision,
+            Action action,
+            ComfortLimit comfortLimit,
+            long notBeforeMillis,
+            long expiresAtMillis) {
+        this(sequenceNumber, eventId, eventRevision, action, comfortLimit, notBeforeMillis, expiresAtMillis, 0);
+    }
+
+    public DesiredState withStartBy(long newStartByMillis) {
+        return newStartByMillis == startByMillis
+                ? this
+                : new DesiredState(
+                        sequenceNumber,
+                        eventId,
+                        eventRevision,
+                        action,
+                        comfortLimit,
+                        notBeforeMillis,
+                        expiresAtMillis,
+                        newStartByMillis);
     }
 
     /** Returns an immediate release that belongs to no event: the state of a newly enrolled device. */

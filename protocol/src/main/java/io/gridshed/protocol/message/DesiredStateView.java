@@ -25,6 +25,8 @@ public interface DesiredStateView {
 
     long expiresAtMillis();
 
+    long startByMillis();
+
     default boolean isCurtailment() {
         return getCurtailment() != null;
     }
@@ -42,6 +44,7 @@ public interface DesiredStateView {
                 action,
                 ComfortLimit.fromPackedInt(getPackedComfortLimit()),
                 notBeforeMillis(),
-                expiresAtMillis());
+                expiresAtMillis(),
+                startByMillis());
     }
 }

@@ -24,12 +24,13 @@ final class DownlinkJson {
                 .putField("index", state.sequenceNumber().index())
                 .putField("event_id", state.eventId())
                 .putField("event_revision", state.eventRevision());
-        return putAction(json, state.action())
+        putAction(json, state.action())
                 .putField("comfort_minimum_tenths", state.comfortLimit().minimumTenths())
                 .putField("comfort_maximum_tenths", state.comfortLimit().maximumTenths())
                 .putField("not_before_ms", state.notBeforeMillis())
                 .putField("expires_at_ms", state.expiresAtMillis())
                 .putField("deliver_by_ms", command.deliverByMillis());
+        return state.startByMillis() == 0 ? json : json.putField("start_by_ms", state.startByMillis());
     }
 
     static Command decodeCommand(JsonFields json) {
@@ -40,7 +41,8 @@ final class DownlinkJson {
                 decodeAction(json),
                 new ComfortLimit(json.getInt("comfort_minimum_tenths"), json.getInt("comfort_maximum_tenths")),
                 json.getLong("not_before_ms"),
-                json.getLong("expires_at_ms"));
+                json.getLong("expires_at_ms"),
+                json.getLong("start_by_ms", 0));
         return new Command(state, json.getLong("deliver_by_ms"));
     }
 

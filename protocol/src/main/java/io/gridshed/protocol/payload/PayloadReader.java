@@ -26,6 +26,16 @@ public final class PayloadReader {
     private PayloadReader() {}
 
     public static Command readCommand(ByteReader input) {
+        return readStartBy(input, readRequiredFields(input));
+    }
+
+    private static Command readStartBy(ByteReader input, Command command) {
+        return input.getRemaining() == 0
+                ? command
+                : new Command(command.state().withStartBy(readTime(input, "startByMillis")), command.deliverByMillis());
+    }
+
+    private static Command readRequiredFields(ByteReader input) {
         try {
             var state = new DesiredState(
                     readSequenceNumber(input),
@@ -95,22 +105,27 @@ public final class PayloadReader {
 
     private static SyncReply readCurrentReply(ByteReader input) {
         long regionTimeMillis = readTime(input, "regionTimeMillis");
-        Command command = readCommand(input);
+        Command command = readRequiredFields(input);
         UploadCredit credit = readUploadCredit(input);
         String nodes = readNodeListText(input);
         int requestIntervalMillis = input.getRemaining() == 0 ? 0 : readDelay(input, "requestIntervalMillis");
+        StoredRange storedRange = readStoredRange(input);
         return new SyncReply.Current(
                 regionTimeMillis,
-                command,
+                readStartBy(input, command),
                 credit,
                 nodes.isEmpty() ? null : NodeList.parseNodes(nodes),
                 requestIntervalMillis,
-                readStoredRange(input));
+                storedRange);
     }
 
     private static @Nullable StoredRange readStoredRange(ByteReader input) {
-        int storedCount = input.getRemaining() == 0 ? 0 : readInt(input, "storedCount");
-        return storedCount == 0 ? null : new StoredRange(readTime(input, "firstIntervalStartMillis"), storedCount);
+        if (input.getRemaining() == 0) {
+            return null;
+        }
+        int storedCount = readInt(input, "storedCount");
+        long startMillis = readTime(input, "firstIntervalStartMillis");
+        return storedCount == 0 ? null : new StoredRange(startMillis, storedCount);
     }
 
     private static String readNodeListText(ByteReader input) {

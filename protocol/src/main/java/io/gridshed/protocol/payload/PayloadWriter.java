@@ -25,6 +25,18 @@ public final class PayloadWriter {
 
     /** Writes the canonical encoding: two states are equal if and only if their encodings are. */
     public static void writeDesiredState(ByteWriter output, DesiredStateView state) {
+        writeRequiredFields(output, state);
+        writeStartBy(output, state.startByMillis());
+    }
+
+    /** It ends each payload, because a device ignores only the bytes after the last field that it knows. */
+    private static void writeStartBy(ByteWriter output, long startByMillis) {
+        if (startByMillis > 0) {
+            output.writeVarint(startByMillis);
+        }
+    }
+
+    private static void writeRequiredFields(ByteWriter output, DesiredStateView state) {
         output.writeVarint(state.getEpoch()).writeVarint(state.getIndex());
         output.writeString(state.eventId()).writeVarint(state.eventRevision());
         writeAction(output, state);
@@ -39,8 +51,9 @@ public final class PayloadWriter {
     }
 
     public static void writeCommand(ByteWriter output, DesiredStateView state, long deliverByMillis) {
-        writeDesiredState(output, state);
+        writeRequiredFields(output, state);
         output.writeVarint(deliverByMillis);
+        writeStartBy(output, state.startByMillis());
     }
 
     /** Writes a status, which is also the whole payload of a confirmation. */
@@ -84,7 +97,8 @@ public final class PayloadWriter {
                         output,
                         current.requestIntervalMillis(),
                         stored == null ? 0 : stored.firstIntervalStartMillis(),
-                        stored == null ? 0 : stored.readingCount());
+                        stored == null ? 0 : stored.readingCount(),
+                        current.command().state().startByMillis());
             }
             case SyncReply.KeepaliveAck _ -> output.writeByte(PayloadCodes.REPLY_KEEPALIVE_ACK);
             case SyncReply.Redirect redirect ->
@@ -104,20 +118,22 @@ public final class PayloadWriter {
             UploadCredit credit,
             @Nullable NodeList nodeList) {
         output.writeByte(PayloadCodes.REPLY_CURRENT).writeVarint(regionTimeMillis);
-        writeCommand(output, state, deliverByMillis);
+        writeRequiredFields(output, state);
+        output.writeVarint(deliverByMillis);
         writeUploadCredit(output, credit);
         output.writeString(nodeList == null ? "" : nodeList.toString());
     }
 
-    /** Writes the optional fields of a {@link SyncReply.Current}. A {@code storedCount} of 0 omits the stored range. */
+    /** Writes the optional fields of a {@link SyncReply.Current}. A {@code storedCount} of 0 means no stored range. */
     public static void writeCurrentExtensions(
-            ByteWriter output, int requestIntervalMillis, long storedStartMillis, int storedCount) {
-        if (requestIntervalMillis > 0 || storedCount > 0) {
+            ByteWriter output, int requestIntervalMillis, long storedStartMillis, int storedCount, long startByMillis) {
+        if (requestIntervalMillis > 0 || storedCount > 0 || startByMillis > 0) {
             output.writeVarint(requestIntervalMillis);
         }
-        if (storedCount > 0) {
+        if (storedCount > 0 || startByMillis > 0) {
             output.writeVarint(storedCount).writeVarint(storedStartMillis);
         }
+        writeStartBy(output, startByMillis);
     }
 
     public static void writeUploadReply(ByteWriter output, UploadReply reply) {
