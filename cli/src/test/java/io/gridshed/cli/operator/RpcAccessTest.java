@@ -111,8 +111,8 @@ class RpcAccessTest {
     })
     void acceptsALogsMethodsOnlyFromItsSite(String nodeId, NodePort port, String groupName) {
         String prefix = "gridshed.replication.Peer." + groupName + "/";
-        List<String> methods =
-                new ArrayList<>(List.of(prefix + "Propose", prefix + "ChangeMembers", prefix + "FenceTerm"));
+        List<String> methods = new ArrayList<>(
+                List.of(prefix + "Propose", prefix + "ChangeMembers", prefix + "FenceTerm", prefix + "TransferFiles"));
         Stream.of(
                         RaftServerProtocolServiceGrpc.getServiceDescriptor(),
                         RaftClientProtocolServiceGrpc.getServiceDescriptor(),

@@ -1,19 +1,24 @@
 package io.gridshed.replication.raft;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.replication.LogPeer;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -29,14 +34,17 @@ import org.jspecify.annotations.Nullable;
 final class FollowerAppender extends GrpcLogAppender {
     private static final long NO_INDEX = -1;
 
-    /** After this many transfers that the follower answered but never finished, a newer snapshot may replace theirs. */
-    private static final int MAX_PROTECTED_TRANSFER_COUNT = 3;
+    private static final Duration TRANSFER_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
     private final AwaitForSignal wakeUp = new LatchedSignal();
     private final SnapshotStore snapshots;
+    private final PeerClient peers;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile long announcedCommitIndex = NO_INDEX;
-    private final AtomicInteger unfinishedTransferCount = new AtomicInteger();
+
+    /** The furthest that a transfer has come since the follower last took entries. */
+    private long maxReceivedBytes;
+
     private volatile long conflictStep = 1;
     private volatile long probedNextIndex = NO_INDEX;
     private volatile Timestamp lastReconnectTime = Timestamp.currentTime();
@@ -46,9 +54,11 @@ final class FollowerAppender extends GrpcLogAppender {
             LeaderState leaderState,
             FollowerInfo follower,
             SnapshotStore snapshots,
+            PeerClient peers,
             Consumer<Throwable> fatalErrorHandler) {
         super(division, leaderState, follower);
         this.snapshots = snapshots;
+        this.peers = peers;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -96,7 +106,7 @@ final class FollowerAppender extends GrpcLogAppender {
         }
         if (request != null) {
             if (request.getEntriesCount() > 0) {
-                unfinishedTransferCount.set(0);
+                maxReceivedBytes = 0;
             }
             announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
         }
@@ -143,42 +153,54 @@ final class FollowerAppender extends GrpcLogAppender {
                 || (hasSnapshot && getFollower().getNextIndex() == 0);
     }
 
+    /**
+     * Ratis would keep each chunk on the heap until its timeout, and start over after an interruption. So it sends only
+     * the manifest, once a {@link SnapshotSender} has copied the files. Until then, empty chunks serve as heartbeats.
+     */
     @Override
     public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(String requestId, SnapshotInfo snapshot) {
-        // This thread also sends the heartbeats, so only the last chunk waits for the verification.
-        var verification = CompletableFuture.runAsync(this::verifySnapshot, Thread::startVirtualThread);
-        Timestamp startTime = Timestamp.currentTime();
-        var isAnswered = new AtomicBoolean();
-        return Iterables.transform(super.newInstallSnapshotRequests(requestId, snapshot), request -> {
-            // A transfer to a follower that is down starts again and again, and must not hold back new snapshots.
-            if (getFollower().getLastRpcResponseTime().compareTo(startTime) > 0) {
-                if (!isAnswered.getAndSet(true)) {
-                    unfinishedTransferCount.incrementAndGet();
-                }
-                if (unfinishedTransferCount.get() <= MAX_PROTECTED_TRANSFER_COUNT) {
-                    snapshots.recordTransferProgress();
-                }
-            }
-            if (!request.getSnapshotChunk().getDone()) {
-                return request;
-            }
-            verification.join();
+        SnapshotStore.Published source = runTransferStep(() -> snapshots.prepareTransfer(snapshot));
+        List<InstallSnapshotRequestProto> manifestChunks =
+                ImmutableList.copyOf(super.newInstallSnapshotRequests(requestId, snapshot));
+        var heartbeat = manifestChunks.getFirst().toBuilder();
+        heartbeat.getSnapshotChunkBuilder().clearFileChunks().setDone(false);
+        LogPeer peer = RatisTypes.toLogPeers(List.of(getFollower().getPeer()), /* areVoters= */ true)
+                .getFirst();
+        var sender = new SnapshotSender(requestId, source, request -> peers.sendTransferRequest(peer, request));
+        Stream<InstallSnapshotRequestProto> heartbeats =
+                Stream.generate(heartbeat::build).takeWhile(_ -> !runTransferStep(() -> continueTransfer(sender)));
+        var requestCount = new AtomicInteger();
+        return () -> Iterators.transform(Iterators.concat(heartbeats.iterator(), manifestChunks.iterator()), chunk -> {
+            var request = chunk.toBuilder();
+            request.getSnapshotChunkBuilder().setRequestIndex(requestCount.getAndIncrement());
             // Ratis sends the leader's current membership, which may be later than the snapshot, or uncommitted.
-            return snapshots
-                    .findMembership(snapshot.getTermIndex())
-                    .map(membership -> request.toBuilder()
-                            .setLastRaftConfigurationLogEntryProto(membership)
-                            .build())
-                    .orElse(request);
+            Optional.ofNullable(source.membership()).ifPresent(request::setLastRaftConfigurationLogEntryProto);
+            return request.build();
         });
     }
 
-    private void verifySnapshot() {
+    /** Only a transfer that gets further holds back new snapshots, so a follower that is down or failing does not. */
+    private boolean continueTransfer(SnapshotSender sender) throws IOException, InterruptedException {
+        boolean isComplete = sender.continueTransfer(TRANSFER_HEARTBEAT_INTERVAL);
+        if (sender.getReceivedBytes() > maxReceivedBytes) {
+            maxReceivedBytes = sender.getReceivedBytes();
+            snapshots.recordTransferProgress();
+        }
+        return isComplete;
+    }
+
+    /** A corrupt snapshot stops its sender, instead of every replica that receives it. */
+    private <T> T runTransferStep(Callable<T> step) {
         try {
-            snapshots.prepareTransfer();
-        } catch (IOException e) {
-            fatalErrorHandler.accept(e);
-            throw new UncheckedIOException(e);
+            return step.call();
+        } catch (Exception e) {
+            switch (e) {
+                case CorruptedFileException _ -> fatalErrorHandler.accept(e);
+                case InterruptedException _ -> Thread.currentThread().interrupt();
+                // Ratis repeats the transfer at once while the follower answers heartbeats.
+                default -> Uninterruptibles.sleepUninterruptibly(TRANSFER_HEARTBEAT_INTERVAL);
+            }
+            throw new IllegalStateException("The transfer to node=" + getFollowerId() + " failed", e);
         }
     }
 

@@ -134,18 +134,29 @@ final class FollowerLog {
         if (request.getSnapshotChunk().getRequestIndex() == 0) {
             snapshots.deletePartialTransfers();
         }
-        var chunk = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
-        if (request.getSnapshotChunk().getDone()) {
-            if (log.getNextIndex() > lastEntry.getIndex()) {
-                // These entries contradict the snapshot. Ratis would keep them, with the rest of their segment.
-                IOUtils.getFromFuture(log.truncate(lastEntry.getIndex()), () -> "truncate");
-            }
-            if (request.hasLastRaftConfigurationLogEntryProto()) {
-                // The next append would remove a membership with an index after the snapshot's.
-                LogEntryProto membership = request.getLastRaftConfigurationLogEntryProto();
-                chunk.setLastRaftConfigurationLogEntryProto(
-                        membership.toBuilder().setIndex(Math.min(membership.getIndex(), lastEntry.getIndex())));
-            }
+        return request.getSnapshotChunk().getDone()
+                ? snapshots
+                        .getReceiver()
+                        .installFiles(
+                                request.getSnapshotChunk().getRequestId(), () -> installLastChunk(request, lastEntry))
+                : server.installSnapshot(request.toBuilder()
+                        .clearLastRaftConfigurationLogEntryProto()
+                        .build());
+    }
+
+    private InstallSnapshotReplyProto installLastChunk(InstallSnapshotRequestProto request, TermIndex lastEntry)
+            throws IOException {
+        RaftLog log = division.getRaftLog();
+        if (log.getNextIndex() > lastEntry.getIndex()) {
+            // These entries contradict the snapshot. Ratis would keep them, with the rest of their segment.
+            IOUtils.getFromFuture(log.truncate(lastEntry.getIndex()), () -> "truncate");
+        }
+        var chunk = request.toBuilder();
+        if (request.hasLastRaftConfigurationLogEntryProto()) {
+            // The next append would remove a membership with an index after the snapshot's.
+            LogEntryProto membership = request.getLastRaftConfigurationLogEntryProto();
+            chunk.setLastRaftConfigurationLogEntryProto(
+                    membership.toBuilder().setIndex(Math.min(membership.getIndex(), lastEntry.getIndex())));
         }
         return server.installSnapshot(chunk.build());
     }

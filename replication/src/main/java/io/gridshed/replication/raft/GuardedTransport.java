@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -30,6 +31,7 @@ final class GuardedTransport implements ServerFactory {
     private final ElectionDeadline electionDeadline;
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
+    private final Supplier<PeerClient> peers;
     private final Consumer<Throwable> fatalErrorHandler;
     private final AppendSerializer serializer = new AppendSerializer();
     private final AtomicReference<Timestamp> leaderContactTime = new AtomicReference<>(Timestamp.currentTime());
@@ -41,12 +43,14 @@ final class GuardedTransport implements ServerFactory {
             ElectionDeadline electionDeadline,
             ReplicaDirectory directory,
             SnapshotStore snapshots,
+            Supplier<PeerClient> peers,
             Consumer<Throwable> fatalErrorHandler) {
         this.grpcFactory = grpcFactory;
         this.voteFilter = voteFilter;
         this.electionDeadline = electionDeadline;
         this.directory = directory;
         this.snapshots = snapshots;
+        this.peers = peers;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -57,7 +61,7 @@ final class GuardedTransport implements ServerFactory {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-        var appender = new FollowerAppender(division, leaderState, follower, snapshots, fatalErrorHandler);
+        var appender = new FollowerAppender(division, leaderState, follower, snapshots, peers.get(), fatalErrorHandler);
         appenders.put(follower.getId(), appender);
         return appender;
     }

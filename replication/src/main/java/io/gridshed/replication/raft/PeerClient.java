@@ -5,7 +5,9 @@ import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.PeerCaller;
+import io.gridshed.replication.proto.FileProgress;
 import io.gridshed.replication.proto.ReplicaStatus;
+import io.gridshed.replication.proto.TransferRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +43,9 @@ final class PeerClient implements PeerCaller, AutoCloseable {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofMinutes(30);
+
+    /** The receiver verifies a whole file before it answers its last chunk. */
+    private static final Duration TRANSFER_REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
     private final PeerProtocol protocol;
     private final SslContext sslContext;
@@ -114,6 +119,19 @@ final class PeerClient implements PeerCaller, AutoCloseable {
     public CompletableFuture<Void> fenceTerm(LogPeer peer, long term, Duration timeout) {
         return callPeer(peer, protocol.getFenceTermMethod(), Longs.toByteArray(term), createOptions(timeout))
                 .thenAccept(_ -> {});
+    }
+
+    CompletableFuture<FileProgress> sendTransferRequest(LogPeer follower, TransferRequest request) {
+        if (request.hasManifest()) {
+            // An unanswered status request replaces a connection that stalled the previous transfer.
+            var _ = getStatus(follower);
+        }
+        return callPeer(
+                        follower,
+                        protocol.getTransferMethod(),
+                        request.toByteArray(),
+                        createOptions(TRANSFER_REQUEST_TIMEOUT))
+                .thenApply(reply -> PeerProtocol.parseMessage(FileProgress.parser(), reply));
     }
 
     CompletableFuture<Void> changeMembers(LogPeer leader, List<LogPeer> members) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.proto.MemberList;
+import io.gridshed.replication.proto.TransferRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +36,7 @@ final class PeerProtocol {
     private final MethodDescriptor<byte[], byte[]> proposeMethod;
     private final MethodDescriptor<byte[], byte[]> changeMembersMethod;
     private final MethodDescriptor<byte[], byte[]> fenceTermMethod;
+    private final MethodDescriptor<byte[], byte[]> transferMethod;
     private final String serviceName;
 
     /** The service name includes {@code groupName}, so that a misconfigured peer of another group cannot answer. */
@@ -43,6 +45,7 @@ final class PeerProtocol {
         getStatusMethod = createMethod("GetStatus", MethodDescriptor.MethodType.BIDI_STREAMING);
         proposeMethod = createMethod("Propose", MethodDescriptor.MethodType.UNARY);
         changeMembersMethod = createMethod("ChangeMembers", MethodDescriptor.MethodType.UNARY);
+        transferMethod = createMethod("TransferFiles", MethodDescriptor.MethodType.UNARY);
         fenceTermMethod = createMethod("FenceTerm", MethodDescriptor.MethodType.UNARY);
     }
 
@@ -66,11 +69,18 @@ final class PeerProtocol {
         return fenceTermMethod;
     }
 
+    /** Takes a {@code TransferRequest} and returns a {@code FileProgress}. */
+    MethodDescriptor<byte[], byte[]> getTransferMethod() {
+        return transferMethod;
+    }
+
     ServerServiceDefinition createService(
             Supplier<LocalReplica> replica,
             LongFunction<CompletableFuture<?>> fenceTerm,
-            Supplier<List<FollowerAppender>> appenders) {
+            Supplier<List<FollowerAppender>> appenders,
+            SnapshotReceiver receiver) {
         return ServerServiceDefinition.builder(serviceName)
+                .addMethod(transferMethod, createHandler(request -> receiveChunk(receiver, request)))
                 .addMethod(
                         fenceTermMethod,
                         createHandler(term ->
@@ -90,6 +100,15 @@ final class PeerProtocol {
                                         Members.toLogPeers(parseMessage(MemberList.parser(), request)), appenders.get())
                                 .thenApply(_ -> EMPTY)))
                 .build();
+    }
+
+    private static CompletableFuture<byte[]> receiveChunk(SnapshotReceiver receiver, byte[] request) {
+        try {
+            return CompletableFuture.completedFuture(
+                    receiver.handleRequest(TransferRequest.parseFrom(request)).toByteArray());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     static <T> T parseMessage(Parser<T> parser, byte[] bytes) {

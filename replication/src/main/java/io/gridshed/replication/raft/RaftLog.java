@@ -235,7 +235,8 @@ public final class RaftLog implements ReplicatedLog {
         var parameters = new Parameters();
         GrpcConfigKeys.TLS.setConf(parameters, RatisSettings.createTlsConfig(options.tlsFiles()));
         var protocol = new PeerProtocol(options.groupName());
-        var peerService = protocol.createService(this::getReplica, this::fenceTerm, this::getAppenders);
+        var peerService =
+                protocol.createService(this::getReplica, this::fenceTerm, this::getAppenders, snapshots.getReceiver());
         var callerFilter = new CallerFilter(
                 options.nodeId(),
                 protocol.getStatusMethod().getFullMethodName(),
@@ -252,6 +253,7 @@ public final class RaftLog implements ReplicatedLog {
                         new LocalCandidacy()),
                 directory,
                 snapshots,
+                this::getPeers,
                 this::failLog);
         parameters.put(GuardedRpcType.TRANSPORT_PARAMETER, transport, GuardedTransport.class);
 
@@ -462,6 +464,10 @@ public final class RaftLog implements ReplicatedLog {
     private boolean isUnknownCallerAccepted(String nodeId) {
         return !directory.isInitialized()
                 || replica.getMembers().stream().map(LogPeer::nodeId).anyMatch(nodeId::equals);
+    }
+
+    private PeerClient getPeers() {
+        return peers;
     }
 
     private LocalReplica getReplica() {

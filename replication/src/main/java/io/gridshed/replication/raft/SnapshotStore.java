@@ -12,14 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -43,9 +40,6 @@ final class SnapshotStore implements StateMachineStorage {
     private static final String DATA_DIRECTORY = "data";
     private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A transfer to a follower that is down starts again five times a second. */
-    private static final Duration VERIFICATION_INTERVAL = Duration.ofMinutes(1);
-
     /** Ratis sends only files below this directory. */
     private final Path publishedDirectory;
 
@@ -53,24 +47,35 @@ final class SnapshotStore implements StateMachineStorage {
     private final Path restoreMarker;
 
     private final Path stagingDirectory;
+
+    /** Ratis receives only the manifest. */
     private final Path receivingDirectory;
+
+    private final SnapshotReceiver receiver;
     private final Path receivedDirectory;
     private volatile @Nullable Published latest;
     private volatile @Nullable Timestamp lastTransferTime;
 
-    private volatile Timestamp nextVerificationTime = Timestamp.currentTime();
-
-    private record Published(
+    record Published(
             Path directory,
             SnapshotManifest manifest,
             SnapshotInfo info,
-            @Nullable LogEntryProto membership) {}
+            @Nullable LogEntryProto membership) {
+        Path resolveFile(SnapshotManifest.File file) {
+            return directory.resolve(DATA_DIRECTORY).resolve(file.getPath());
+        }
+
+        void verifyFile(SnapshotManifest.File file) throws IOException {
+            verifyFiles(List.of(file), directory.resolve(DATA_DIRECTORY));
+        }
+    }
 
     SnapshotStore(Path groupDirectory) {
         publishedDirectory = groupDirectory.resolve("sm");
         restoreMarker = groupDirectory.resolve("restored");
         stagingDirectory = groupDirectory.resolve("staging");
-        receivingDirectory = groupDirectory.resolve("receiving");
+        receivingDirectory = groupDirectory.resolve("receiving/manifest");
+        receiver = new SnapshotReceiver(groupDirectory.resolve("receiving/files"), this::findLocalCopy);
         receivedDirectory = groupDirectory.resolve("received");
     }
 
@@ -146,7 +151,7 @@ final class SnapshotStore implements StateMachineStorage {
             SnapshotManifest.File previousFile = previousFiles.get(relativePath);
             if (previous != null
                     && previousFile != null
-                    && Files.isSameFile(path, resolveFile(previous.directory(), previousFile))) {
+                    && Files.isSameFile(path, previous.resolveFile(previousFile))) {
                 // A hard link to a file that is already durable and checksummed.
                 manifest.addFiles(previousFile);
                 continue;
@@ -161,6 +166,8 @@ final class SnapshotStore implements StateMachineStorage {
                 stagingDirectory.resolve(MANIFEST_FILE), manifest.build().toByteArray()));
         DurableFiles.syncPath(stagingDirectory);
         publishSnapshot(stagingDirectory);
+        // A replica that applies entries has no use for an interrupted transfer.
+        receiver.discardFiles();
         deleteOlderSnapshots();
     }
 
@@ -170,7 +177,7 @@ final class SnapshotStore implements StateMachineStorage {
         if (snapshot == null) {
             return TermIndex.INITIAL_VALUE;
         }
-        verifyFiles(snapshot.manifest(), snapshot.directory().resolve(DATA_DIRECTORY));
+        verifyFiles(snapshot.manifest().getFilesList(), snapshot.directory().resolve(DATA_DIRECTORY));
         stateMachine.restoreSnapshot(
                 Files.createDirectories(snapshot.directory().resolve(DATA_DIRECTORY)));
         deleteOlderSnapshots();
@@ -184,17 +191,30 @@ final class SnapshotStore implements StateMachineStorage {
             snapshot = Objects.requireNonNull(latest);
             DurableFiles.linkTree(snapshot.directory().resolve(DATA_DIRECTORY), directory);
         }
-        verifyFiles(snapshot.manifest(), directory);
+        verifyFiles(snapshot.manifest().getFilesList(), directory);
         return snapshot.manifest().getIndex();
     }
 
-    /** Verifies and syncs a completely received snapshot, which Ratis does not do before it discards the log. */
-    void syncReceivingDirectory() throws IOException {
+    SnapshotReceiver getReceiver() {
+        return receiver;
+    }
+
+    private Optional<Path> findLocalCopy(SnapshotManifest.File file) {
+        return Optional.ofNullable(latest)
+                .filter(snapshot -> snapshot.manifest().getFilesList().contains(file))
+                .map(snapshot -> snapshot.resolveFile(file));
+    }
+
+    /** Joins the received files to their manifest, and syncs both, which Ratis does not do before it discards the log. */
+    void assembleReceivedSnapshot() throws IOException {
         for (Path path : DurableFiles.listTree(receivingDirectory)) {
-            if (Files.exists(path.resolve(MANIFEST_FILE))) {
-                verifyFiles(loadSnapshot(path).manifest(), path.resolve(DATA_DIRECTORY));
+            if (Files.isRegularFile(path.resolve(MANIFEST_FILE))) {
+                Files.move(
+                        receiver.getDataDirectory(),
+                        loadSnapshot(path).directory().resolve(DATA_DIRECTORY));
             }
         }
+        receiver.discardFiles();
         DurableFiles.syncTree(receivingDirectory);
     }
 
@@ -209,37 +229,16 @@ final class SnapshotStore implements StateMachineStorage {
             return;
         }
         for (Path directory : MoreFiles.listFiles(receivedDirectory)) {
-            // Ratis adds a digest file beside each file. State machines must see only their own.
-            Set<Path> expectedFiles = new HashSet<>();
-            loadSnapshot(directory).info().getFiles().forEach(file -> expectedFiles.add(file.getPath()));
-            for (Path path : DurableFiles.listTree(directory)) {
-                if (Files.isRegularFile(path) && !expectedFiles.contains(path)) {
-                    Files.delete(path);
-                }
-            }
             publishSnapshot(directory);
         }
         Files.delete(receivedDirectory);
         DurableFiles.deleteTree(receivingDirectory);
     }
 
-    /** Throws if the newest snapshot is corrupt, so that the sender stops instead of every replica that receives it. */
-    void prepareTransfer() throws IOException {
-        Published snapshot = Objects.requireNonNull(latest);
-        if (nextVerificationTime.elapsedTimeMs() < 0) {
-            return;
-        }
-        try {
-            verifyFiles(
-                    loadSnapshot(snapshot.directory()).manifest(),
-                    snapshot.directory().resolve(DATA_DIRECTORY));
-            nextVerificationTime = Timestamp.currentTime().addTimeMs(VERIFICATION_INTERVAL.toMillis());
-        } catch (IOException e) {
-            // A newer snapshot deletes this one's files.
-            if (snapshot.equals(latest)) {
-                throw e;
-            }
-        }
+    /** Reads the manifest from the disk again, because Ratis sends that file. */
+    Published prepareTransfer(SnapshotInfo snapshot) throws IOException {
+        return loadSnapshot(
+                Objects.requireNonNull(snapshot.getFiles().getFirst().getPath().getParent()));
     }
 
     void recordTransferProgress() {
@@ -278,7 +277,6 @@ final class SnapshotStore implements StateMachineStorage {
         Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.syncPath(publishedDirectory);
         latest = loadSnapshot(target);
-        nextVerificationTime = Timestamp.currentTime();
     }
 
     private synchronized void deleteOlderSnapshots() throws IOException {
@@ -300,22 +298,21 @@ final class SnapshotStore implements StateMachineStorage {
         Path manifestFile = directory.resolve(MANIFEST_FILE);
         var manifest = SnapshotManifest.parseFrom(Files.readAllBytes(manifestFile));
         if (manifest.getFormatVersion() != FORMAT_VERSION || manifest.getCrc32C() != computeChecksum(manifest)) {
-            throw new IOException(manifestFile + " is corrupt or not of formatVersion=" + FORMAT_VERSION);
+            throw new CorruptedFileException(
+                    manifestFile.toFile(), "It is corrupt or not of formatVersion=" + FORMAT_VERSION);
         }
-        List<FileInfo> files = new ArrayList<>();
-        manifest.getFilesList().forEach(file -> files.add(new FileInfo(resolveFile(directory, file), null)));
-        files.add(new FileInfo(manifestFile, null));
         return new Published(
                 directory,
                 manifest,
-                new FileListSnapshotInfo(files, manifest.getTerm(), manifest.getIndex()),
+                new FileListSnapshotInfo(
+                        List.of(new FileInfo(manifestFile, null)), manifest.getTerm(), manifest.getIndex()),
                 manifest.getMembershipEntry().isEmpty()
                         ? null
                         : LogEntryProto.parseFrom(manifest.getMembershipEntry().toByteArray()));
     }
 
-    private static void verifyFiles(SnapshotManifest manifest, Path dataDirectory) throws IOException {
-        for (SnapshotManifest.File expected : manifest.getFilesList()) {
+    private static void verifyFiles(List<SnapshotManifest.File> files, Path dataDirectory) throws IOException {
+        for (SnapshotManifest.File expected : files) {
             Path path = dataDirectory.resolve(expected.getPath());
             if (!describeFile(path, expected.getPath()).equals(expected)) {
                 throw new CorruptedFileException(path.toFile(), "This snapshot file does not match its checksum");
@@ -329,11 +326,7 @@ final class SnapshotStore implements StateMachineStorage {
                 .asInt();
     }
 
-    private static Path resolveFile(Path snapshotDirectory, SnapshotManifest.File file) {
-        return snapshotDirectory.resolve(DATA_DIRECTORY).resolve(file.getPath());
-    }
-
-    private static SnapshotManifest.File describeFile(Path path, String relativePath) throws IOException {
+    static SnapshotManifest.File describeFile(Path path, String relativePath) throws IOException {
         return SnapshotManifest.File.newBuilder()
                 .setPath(relativePath)
                 .setSizeBytes(Files.size(path))

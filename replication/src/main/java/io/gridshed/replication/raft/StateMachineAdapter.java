@@ -206,7 +206,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     @Override
     public void pause() {
         try {
-            snapshots.syncReceivingDirectory();
+            snapshots.assembleReceivedSnapshot();
         } catch (IOException e) {
             listener.onFatalError(e);
             throw new UncheckedIOException(e);

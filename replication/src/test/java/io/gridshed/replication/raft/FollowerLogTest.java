@@ -8,6 +8,7 @@ import static io.gridshed.replication.raft.TestLeader.createValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,7 +100,7 @@ class FollowerLogTest {
                 var leader = TestLeader.startFollower(group)) {
             leader.appendEntries(null, createValues(0, 20));
 
-            createChunks(group, TermIndex.valueOf(TERM, 9), 0).forEach(leader::sendChunk);
+            createChunks(leader, group, TermIndex.valueOf(TERM, 9), 0).forEach(leader::sendChunk);
             leader.appendEntries(TermIndex.valueOf(TERM, 19), createValues(20, 21));
 
             assertThat(group.readStoredEntries(0)).hasSize(21);
@@ -112,7 +113,7 @@ class FollowerLogTest {
                 var leader = TestLeader.startFollower(group)) {
             leader.appendEntries(null, List.of(createMembership(TERM + 1, 0, group.getPeers(0, 1, 3))));
 
-            for (InstallSnapshotRequestProto chunk : createChunks(group, TermIndex.valueOf(TERM, 9), 0)) {
+            for (InstallSnapshotRequestProto chunk : createChunks(leader, group, TermIndex.valueOf(TERM, 9), 0)) {
                 assertThat(leader.sendChunk(chunk).getResult()).isEqualTo(InstallSnapshotResult.NOT_LEADER);
             }
 
@@ -125,7 +126,7 @@ class FollowerLogTest {
     void keepsMembershipOfSnapshotAfterNextAppend() throws IOException {
         try (var group = new TestGroup(directory, 4, Long.MAX_VALUE);
                 var leader = TestLeader.startFollower(group)) {
-            createChunks(group, TermIndex.valueOf(TERM, 9), 20).forEach(leader::sendChunk);
+            createChunks(leader, group, TermIndex.valueOf(TERM, 9), 20).forEach(leader::sendChunk);
 
             leader.appendEntries(TermIndex.valueOf(TERM, 9), createValues(10, 11));
 
@@ -156,12 +157,14 @@ class FollowerLogTest {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE);
                 var leader = TestLeader.startFollower(group)) {
             for (int transferIndex = 0; transferIndex < 3; transferIndex++) {
-                leader.sendChunk(
-                        createChunks(group, TermIndex.valueOf(TERM, 9), 0).getFirst());
+                leader.sendChunk(createChunks(leader, group, TermIndex.valueOf(TERM, 9), 0)
+                        .getFirst());
             }
 
-            assertThat(MoreFiles.listFiles(
-                            group.openDirectory(0).getGroupDirectory().resolve("receiving")))
+            Path receiving = group.openDirectory(0).getGroupDirectory().resolve("receiving");
+            assertThat(MoreFiles.listFiles(receiving.resolve("manifest"))).hasSize(1);
+            assertThat(DurableFiles.listTree(receiving))
+                    .filteredOn(Files::isRegularFile)
                     .hasSize(1);
         }
     }
@@ -179,9 +182,9 @@ class FollowerLogTest {
         }
     }
 
-    private List<InstallSnapshotRequestProto> createChunks(TestGroup group, TermIndex lastEntry, long membershipIndex)
-            throws IOException {
-        return TestLeader.createChunks(
+    private List<InstallSnapshotRequestProto> createChunks(
+            TestLeader leader, TestGroup group, TermIndex lastEntry, long membershipIndex) throws IOException {
+        return leader.createChunks(
                 Files.createTempDirectory(directory, "leader"),
                 lastEntry,
                 createMembership(0, membershipIndex, group.getPeers(0, 1, 2)));

@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.consensus.Envelope;
+import io.gridshed.replication.proto.FileProgress;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileChunkReader;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 
 /** Sends the messages of node 1 to a real node 0. It commits nothing. */
 final class TestLeader implements AutoCloseable {
@@ -86,29 +89,35 @@ final class TestLeader implements AutoCloseable {
         return store;
     }
 
-    /** Returns one chunk per file of a new snapshot in {@code directory}. */
-    static List<InstallSnapshotRequestProto> createChunks(Path directory, TermIndex lastEntry, LogEntryProto membership)
+    /** Copies the files of a new snapshot in {@code directory}, and returns a heartbeat and the chunk with its manifest. */
+    List<InstallSnapshotRequestProto> createChunks(Path directory, TermIndex lastEntry, LogEntryProto membership)
             throws IOException {
-        List<FileInfo> files =
-                writeSnapshot(directory, lastEntry).getLatestSnapshot().getFiles();
+        SnapshotStore store = writeSnapshot(directory, lastEntry);
         String requestId = UUID.randomUUID().toString();
-        List<InstallSnapshotRequestProto> chunks = new ArrayList<>();
-        for (FileInfo file : files) {
-            try (var reader = FileChunkReader.newInstance(file, directory.relativize(file.getPath()))) {
-                chunks.add(InstallSnapshotRequestProto.newBuilder()
-                        .setServerRequest(createHeader())
-                        .setLeaderTerm(TERM)
-                        .setLastRaftConfigurationLogEntryProto(membership)
-                        .setSnapshotChunk(SnapshotChunkProto.newBuilder()
-                                .setRequestId(requestId)
-                                .setRequestIndex(chunks.size())
-                                .setTermIndex(lastEntry.toProto())
-                                .addFileChunks(reader.readFileChunk(1 << 20))
-                                .setDone(chunks.size() == files.size() - 1))
-                        .build());
-            }
+        var sender = new SnapshotSender(
+                requestId,
+                store.prepareTransfer(store.getLatestSnapshot()),
+                request -> CompletableFuture.completedFuture(PeerProtocol.parseMessage(
+                        FileProgress.parser(),
+                        ClientCalls.blockingUnaryCall(
+                                channel,
+                                new PeerProtocol(TestGroup.GROUP_NAME).getTransferMethod(),
+                                CallOptions.DEFAULT,
+                                request.toByteArray()))));
+        TestGroup.awaitCondition().until(() -> sender.continueTransfer(Duration.ofSeconds(1)));
+        FileInfo manifest = store.getLatestSnapshot().getFiles().getFirst();
+        var request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader())
+                .setLeaderTerm(TERM)
+                .setLastRaftConfigurationLogEntryProto(membership);
+        var chunk = SnapshotChunkProto.newBuilder().setRequestId(requestId).setTermIndex(lastEntry.toProto());
+        InstallSnapshotRequestProto heartbeat = request.setSnapshotChunk(chunk).build();
+        try (var reader = FileChunkReader.newInstance(manifest, directory.relativize(manifest.getPath()))) {
+            chunk.setRequestIndex(1)
+                    .addFileChunks(reader.readFileChunk(1 << 20))
+                    .setDone(true);
         }
-        return chunks;
+        return List.of(heartbeat, request.setSnapshotChunk(chunk).build());
     }
 
     /** Appends {@code entries} in the term of the last one, and expects an acknowledgement. */
