@@ -28,6 +28,10 @@ run_cli() {
   local server_script=$2
   export JAVA_HOME CLASSPATH=$1 GRIDSHED_CACHE_DIR=${GRIDSHED_CACHE_DIR-$3}
   shift 3
+  # The JVM decodes arguments and file names by the locale, which is ASCII if it is unset or not installed.
+  if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then
+    export LC_ALL=C.UTF-8
+  fi
   if [[ ${1:-} == server ]]; then
     exec bash "$server_script" -- "$@"
   fi

@@ -51,6 +51,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         usageHelpAutoWidth = true,
         scope = ScopeType.INHERIT)
 public final class Main {
+    /** What the JVM puts in place of bytes that it cannot decode. */
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ScenarioCommand.class,
@@ -109,6 +112,14 @@ public final class Main {
 
     /** Returns the exit status. */
     static int runCommand(String[] arguments) {
+        for (String argument : arguments) {
+            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                System.err.printf(
+                        "gridshed: argument='%s' is not valid in the locale's encoding=%s. Set LC_ALL to the locale of its text.%n",
+                        argument, System.getProperty("native.encoding"));
+                return ExitStatus.INVALID_INPUT;
+            }
+        }
         CommandLine commandLine = createCommandLine(selectSubcommands(arguments));
         int exitStatus = commandLine.execute(arguments);
         // Neither stream throws, so a truncated export would otherwise look complete.

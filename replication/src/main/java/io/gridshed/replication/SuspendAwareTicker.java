@@ -1,10 +1,9 @@
 package io.gridshed.replication;
 
 import com.google.common.base.Ticker;
-import java.io.FileNotFoundException;
+import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -73,21 +72,30 @@ public final class SuspendAwareTicker extends Ticker {
     private static Ticker createSystemTicker() {
         try {
             var file = new RandomAccessFile("/proc/uptime", "r");
+            var _ = parseUptimeNanos(file);
             return new SuspendAwareTicker(System::nanoTime, System::currentTimeMillis, () -> readUptimeNanos(file));
-        } catch (FileNotFoundException _) {
+        } catch (IOException _) {
             return Ticker.systemTicker();
         }
     }
 
-    private static long readUptimeNanos(RandomAccessFile file) {
+    /** Returns 0, which shows no suspension, while the file is unreadable, as after a restart of lxcfs. */
+    static long readUptimeNanos(RandomAccessFile file) {
         try {
-            file.seek(0);
-            var buffer = new byte[64];
-            int length = file.read(buffer);
-            var line = new String(buffer, 0, length, StandardCharsets.US_ASCII);
-            return (long) (Double.parseDouble(line.substring(0, line.indexOf(' '))) * 1e9);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            return parseUptimeNanos(file);
+        } catch (IOException _) {
+            return 0;
         }
+    }
+
+    private static long parseUptimeNanos(RandomAccessFile file) throws IOException {
+        file.seek(0);
+        var buffer = new byte[64];
+        var line = new String(buffer, 0, Math.max(0, file.read(buffer)), StandardCharsets.US_ASCII);
+        Double seconds = Doubles.tryParse(line.substring(0, Math.max(0, line.indexOf(' '))));
+        if (seconds == null) {
+            throw new IOException("/proc/uptime has line='" + line + "'");
+        }
+        return (long) (seconds * 1e9);
     }
 }

@@ -72,6 +72,10 @@ final class StatusCommand implements Callable<Integer> {
                                 == nodeIds.size());
             }
             Map<String, NodeInfo> answers = monitor.getNodes(nodeIds);
+            nodeIds.stream()
+                    .filter(nodeId -> !answers.containsKey(nodeId))
+                    .forEach(nodeId ->
+                            command.commandLine().getErr().println(nodeId + ": " + monitor.getLastFailure(nodeId)));
             statuses = nodes.stream()
                     .map(node -> createStatus(node, answers.get(node.id()), processes))
                     .toList();

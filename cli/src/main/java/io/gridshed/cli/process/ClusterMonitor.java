@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -30,6 +31,8 @@ public final class ClusterMonitor implements AutoCloseable {
 
     private final ClusterConfig config;
     private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
+
+    private final Map<String, String> failureByNodeId = new ConcurrentHashMap<>();
 
     public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
         this.config = config;
@@ -56,6 +59,11 @@ public final class ClusterMonitor implements AutoCloseable {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+    }
+
+    /** Returns why the last failed request to a node failed. */
+    public String getLastFailure(String nodeId) {
+        return failureByNodeId.getOrDefault(nodeId, "");
     }
 
     /**
@@ -109,6 +117,7 @@ public final class ClusterMonitor implements AutoCloseable {
             if (e.getProblem().status() < 500) {
                 throw e;
             }
+            failureByNodeId.put(nodeId, e.getProblem().detail());
             return NodeRoutes.NOT_CAUGHT_UP_DETAIL.equals(e.getProblem().detail())
                     ? Optional.of(describeStartingNode(config.getNode(nodeId)))
                     : Optional.empty();

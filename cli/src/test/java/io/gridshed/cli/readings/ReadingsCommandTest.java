@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.ByteSource;
 import com.google.common.io.Closer;
 import io.gridshed.center.CenterNode;
 import io.gridshed.cli.Main;
@@ -40,10 +41,11 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.rpc.RpcServer;
 import io.grpc.BindableService;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +57,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.SubmissionPublisher;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -239,8 +240,12 @@ class ReadingsCommandTest {
                 "POST",
                 request.target(),
                 MediaTypes.CSV,
-                BodyPublishers.concat(
-                        request.body(), BodyPublishers.fromPublisher(new SubmissionPublisher<ByteBuffer>())),
+                new ByteSource() {
+                    @Override
+                    public InputStream openStream() throws IOException {
+                        return new PipedInputStream(new PipedOutputStream());
+                    }
+                },
                 null,
                 request.attemptTimeout(),
                 null);

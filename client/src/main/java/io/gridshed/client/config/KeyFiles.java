@@ -21,7 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import okhttp3.tls.HandshakeCertificates;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 
@@ -85,19 +85,13 @@ public final class KeyFiles {
 
     /** Returns a TLS client context that trusts only the certificates in {@code authorityFile}. */
     public static SSLContext createClientContext(Path authorityFile) {
-        try {
-            KeyStore store = createEmptyStore();
-            for (X509Certificate certificate : readCertificates(authorityFile)) {
-                store.setCertificateEntry(certificate.getSerialNumber().toString(), certificate);
-            }
-            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trustManagers.init(store);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trustManagers.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw describeFailure(authorityFile, e);
-        }
+        return readTrustBundle(authorityFile).sslContext();
+    }
+
+    public static HandshakeCertificates readTrustBundle(Path authorityFile) {
+        var builder = new HandshakeCertificates.Builder();
+        readCertificates(authorityFile).forEach(builder::addTrustedCertificate);
+        return builder.build();
     }
 
     /** Returns a TLS server context that presents a node's certificate. */
@@ -118,18 +112,13 @@ public final class KeyFiles {
     /** Returns a JKS store with a node's key, protected by {@code password}, and its certificate. */
     public static KeyStore createKeyStore(Path certificateFile, Path keyFile, char[] password)
             throws IOException, GeneralSecurityException {
-        KeyStore store = createEmptyStore();
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
         store.setKeyEntry(
                 "node",
                 readPrivateKey(keyFile, TLS_KEY_ALGORITHM),
                 password,
                 readCertificates(certificateFile).toArray(X509Certificate[]::new));
-        return store;
-    }
-
-    private static KeyStore createEmptyStore() throws IOException, GeneralSecurityException {
-        KeyStore store = KeyStore.getInstance("JKS");
-        store.load(null, null);
         return store;
     }
 

@@ -8,6 +8,7 @@ import com.google.common.net.InetAddresses;
 import io.gridshed.protocol.message.NodeAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ public record NodeConfig(
         String bindHost,
         String publicHost,
         int basePort) {
+    /** RFC 1123 section 2.1, which both {@link URI} and the server name of TLS require. */
+    private static final Pattern TLS_HOST_NAME =
+            Pattern.compile("((?!-)[\\p{Alnum}-]{1,63}(?<!-)\\.)*(?!-|(?<=\\.)\\d)[\\p{Alnum}-]{1,63}(?<!-)");
+
     public enum Role {
         VOTER,
         /** Follows the logs and serves devices, but neither votes nor leads. */
@@ -46,6 +51,11 @@ public record NodeConfig(
                 "node %s: host, bind_host and public_host are required",
                 id);
         host = parseHost(id, "host", host);
+        checkArgument(
+                InetAddresses.isInetAddress(host) || TLS_HOST_NAME.matcher(host).matches(),
+                "node %s: host='%s' is not valid in TLS. Use an IP address, or a name of letters, digits and hyphens with no trailing dot",
+                id,
+                host);
         bindHost = parseHost(id, "bind_host", bindHost);
         publicHost = parseHost(id, "public_host", publicHost);
         checkArgument(

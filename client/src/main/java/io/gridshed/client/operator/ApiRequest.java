@@ -1,19 +1,17 @@
 package io.gridshed.client.operator;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.Comparators;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import com.google.common.net.UrlEscapers;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.MediaTypes;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +30,7 @@ public record ApiRequest(
         String method,
         String target,
         String mediaType,
-        BodyPublisher body,
+        ByteSource body,
         @Nullable String idempotencyKey,
         Duration attemptTimeout,
         @Nullable Duration hedgeDelay) {
@@ -54,8 +52,7 @@ public record ApiRequest(
                     .replace("+", "%20");
             target = target.replaceFirst("\\{\\w*}", Matcher.quoteReplacement(segment));
         }
-        return new ApiRequest(
-                method, target, MediaTypes.JSON, BodyPublishers.noBody(), null, DEFAULT_ATTEMPT_TIMEOUT, null);
+        return new ApiRequest(method, target, MediaTypes.JSON, ByteSource.empty(), null, DEFAULT_ATTEMPT_TIMEOUT, null);
     }
 
     /** Adds a query parameter, unless {@code value} is null. */
@@ -69,7 +66,7 @@ public record ApiRequest(
 
     public ApiRequest withJson(Object value) {
         try {
-            BodyPublisher json = BodyPublishers.ofByteArray(Mappers.JSON.writeValueAsBytes(value));
+            ByteSource json = ByteSource.wrap(Mappers.JSON.writeValueAsBytes(value));
             return new ApiRequest(method, target, MediaTypes.JSON, json, idempotencyKey, attemptTimeout, hedgeDelay);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
@@ -78,19 +75,17 @@ public record ApiRequest(
 
     /** Uploads {@code file}, with an attempt timeout that allows for a large one. */
     public ApiRequest withFile(String fileMediaType, Path file) {
-        try {
-            checkArgument(Files.isRegularFile(file) && Files.isReadable(file));
-            return new ApiRequest(
-                    method,
-                    target,
-                    fileMediaType,
-                    BodyPublishers.ofFile(file),
-                    idempotencyKey,
-                    UPLOAD_TIMEOUT,
-                    hedgeDelay);
-        } catch (IOException | IllegalArgumentException e) {
-            throw new InvalidInputException(file + ": the file does not exist or is not readable", e);
+        if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+            throw new InvalidInputException(file + ": the file does not exist or is not readable");
         }
+        return new ApiRequest(
+                method,
+                target,
+                fileMediaType,
+                MoreFiles.asByteSource(file),
+                idempotencyKey,
+                UPLOAD_TIMEOUT,
+                hedgeDelay);
     }
 
     boolean isUpload() {

@@ -1,37 +1,44 @@
 package io.gridshed.client.operator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
-import io.gridshed.client.config.KeyFiles;
+import com.google.common.net.InetAddresses;
 import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
+import okhttp3.Call;
+import okhttp3.ConnectionPool;
+import okhttp3.Dns;
+import okhttp3.Interceptor;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okio.BufferedSink;
 
 /** Sends requests to whichever node of a site answers, starting with the one that answered last. Thread-safe. */
 final class ApiTransport implements AutoCloseable {
@@ -40,16 +47,23 @@ final class ApiTransport implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
     private static final ImmutableSet<Integer> UNDECIDED_STATUS_CODES = ImmutableSet.of(401, 403, 429, 500);
+    private static final ImmutableSet<Integer> RETRYABLE_STATUS_CODES = ImmutableSet.of(429, 502, 503, 504);
+    private static final int MAX_IDLE_CONNECTION_COUNT = 1024;
+    private static final int MAX_EXTRA_CONNECTION_COUNT = 3;
     private static final String PROBE_PATH = "/health/live";
     private static final int MAX_FAILED_PROBE_COUNT = 4;
 
     private final List<URI> nodes;
     private final String token;
     private final Duration retryTimeout;
-    private final HttpClient http;
+    private final OkHttpClient http;
     private volatile int preferredIndex;
 
     ApiTransport(List<URI> nodes, Path authorityFile, String token, Duration retryTimeout) {
+        this(nodes, HttpClients.createBuilder(authorityFile, Dns.SYSTEM), token, retryTimeout);
+    }
+
+    ApiTransport(List<URI> nodes, OkHttpClient.Builder httpBuilder, String token, Duration retryTimeout) {
         Checks.checkInput(!nodes.isEmpty(), "The site has no nodes");
         Checks.checkInput(
                 !token.isEmpty() && CharMatcher.inRange('!', '~').matchesAllOf(token),
@@ -57,10 +71,12 @@ final class ApiTransport implements AutoCloseable {
         this.nodes = List.copyOf(nodes);
         this.token = token;
         this.retryTimeout = retryTimeout;
-        http = HttpClient.newBuilder()
-                .sslContext(KeyFiles.createClientContext(authorityFile))
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
+        http = httpBuilder
+                .connectionPool(new ConnectionPool(MAX_IDLE_CONNECTION_COUNT, 30, TimeUnit.SECONDS))
+                // awaitResponse bounds the time until the response's headers.
+                .readTimeout(Duration.ZERO)
+                .writeTimeout(Duration.ZERO)
+                .addNetworkInterceptor(ApiTransport::countUndecidedAttempt)
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
     }
@@ -100,13 +116,15 @@ final class ApiTransport implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        http.dispatcher().cancelAll();
+        http.connectionPool().evictAll();
     }
 
     /**
      * Moves on to the next node when an attempt fails. A request with a hedge delay also goes there after that
      * delay, so that a node that died silently does not hold up a cancel for the whole attempt timeout. While
-     * such an attempt is outstanding, the nodes that failed get the request again, one per hedge delay.
+     * such an attempt is outstanding, the nodes that failed get the request again, one per hedge delay. If no attempt
+     * even has a connection, a new one is opened, because a busy node serves its newest handshakes first.
      */
     private InputStream tryEveryNode(ApiRequest request, AtomicInteger undecidedCount) throws InterruptedException {
         Duration hedgeDelay = requireNonNullElse(
@@ -124,10 +142,13 @@ final class ApiTransport implements AutoCloseable {
                 }
                 HedgedAttempts.Completion<InputStream> completion = attempts.pollCompletion(hedgeDelay.toNanos());
                 if (completion == null) {
-                    if (dueIndexes.isEmpty()
-                            && !failedIndexes.isEmpty()
-                            && System.nanoTime() - retryDeadlineNanos < 0) {
-                        dueIndexes.add(failedIndexes.remove());
+                    if (dueIndexes.isEmpty() && System.nanoTime() - retryDeadlineNanos < 0) {
+                        if (!failedIndexes.isEmpty()) {
+                            dueIndexes.add(failedIndexes.remove());
+                        } else if (undecidedCount.get() == 0
+                                && attempts.getPendingCount() < nodes.size() + MAX_EXTRA_CONNECTION_COUNT) {
+                            dueIndexes.add(attempts.getPendingCount() % nodes.size());
+                        }
                     }
                     continue;
                 }
@@ -146,111 +167,135 @@ final class ApiTransport implements AutoCloseable {
         }
     }
 
-    /** @param undecidedCount counts the attempts that may have reached a node, and that it has not rejected */
     private InputStream sendToNode(URI node, ApiRequest request, AtomicInteger undecidedCount)
             throws InterruptedException {
-        undecidedCount.incrementAndGet();
         try {
-            HttpResponse<InputStream> response = request.isUpload()
-                    ? sendUpload(node, request)
-                    : http.send(buildRequest(node, request), HttpResponse.BodyHandlers.ofInputStream());
-            if (response.statusCode() / 100 == 4) {
-                undecidedCount.decrementAndGet();
-            }
-            if (response.statusCode() / 100 != 2) {
-                throw new ProblemException(readProblem(response));
-            }
-            InputStream encodedBody = new IdleTimeoutInputStream(response.body(), request.getIdleTimeout());
-            InputStream responseBody =
-                    response.headers().allValues("Content-Encoding").contains("gzip")
-                            ? new GZIPInputStream(encodedBody, 1 << 16)
-                            : encodedBody;
-            if (request.hedgeDelay() == null) {
-                return responseBody;
+            Response response = awaitResponse(node, request, undecidedCount);
+            response.body().source().timeout().timeout(request.getIdleTimeout().toNanos(), TimeUnit.NANOSECONDS);
+            if (!response.isSuccessful()) {
+                Problem problem = readProblem(response);
+                if (problem.status() > 500
+                        && !InetAddresses.isInetAddress(response.request().url().host())) {
+                    // The next attempt then dials the name's next address.
+                    http.connectionPool().evictAll();
+                }
+                throw new ProblemException(problem);
             }
             // A hedged answer is small. Reading it here frees the connection of an attempt that comes second.
-            try (responseBody) {
-                return new ByteArrayInputStream(responseBody.readAllBytes());
-            }
+            return request.hedgeDelay() == null
+                    ? response.body().byteStream()
+                    : new ByteArrayInputStream(response.body().bytes());
         } catch (IOException e) {
-            if (e instanceof ConnectException || e instanceof HttpConnectTimeoutException) {
-                undecidedCount.decrementAndGet();
-            }
             throw ProblemType.UNAVAILABLE.createException(
                     "No node answered; the last attempt, on %s, failed with %s".formatted(node, e));
         }
     }
 
-    /** A node sends nothing while it reads and checks a file, so only its silence on a second connection ends the wait. */
-    private HttpResponse<InputStream> sendUpload(URI node, ApiRequest request)
+    /** Counts the attempts that may have reached a node, and that it has not rejected. */
+    private static Response countUndecidedAttempt(Interceptor.Chain chain) throws IOException {
+        AtomicInteger undecidedCount = requireNonNull(chain.request().tag(AtomicInteger.class));
+        undecidedCount.incrementAndGet();
+        Response response = chain.proceed(chain.request());
+        if (response.code() / 100 == 4) {
+            undecidedCount.decrementAndGet();
+        }
+        return response;
+    }
+
+    /** A node sends nothing while it reads and checks a file, so its silence on a second connection ends that wait. */
+    private Response awaitResponse(URI node, ApiRequest request, AtomicInteger undecidedCount)
             throws IOException, InterruptedException {
-        CompletableFuture<HttpResponse<InputStream>> response =
-                http.sendAsync(buildRequest(node, request), HttpResponse.BodyHandlers.ofInputStream());
-        Duration probeInterval = request.getIdleTimeout().dividedBy(3L * MAX_FAILED_PROBE_COUNT);
+        Call call = http.newCall(buildRequest(node, request)
+                .tag(AtomicInteger.class, undecidedCount)
+                .build());
+        var response = new FutureTask<>(call::execute);
+        Thread.startVirtualThread(response);
+        long deadlineNanos = System.nanoTime() + request.attemptTimeout().toNanos();
+        Duration probeInterval = request.isUpload()
+                ? request.getIdleTimeout().dividedBy(3L * MAX_FAILED_PROBE_COUNT)
+                : request.attemptTimeout();
         try {
             int failedProbeCount = 0;
             while (true) {
                 try {
-                    return response.get(probeInterval.toMillis(), TimeUnit.MILLISECONDS);
+                    return response.get(probeInterval.toNanos(), TimeUnit.NANOSECONDS);
                 } catch (TimeoutException _) {
+                    if (System.nanoTime() - deadlineNanos >= 0) {
+                        throw new SocketTimeoutException("request timed out");
+                    }
                     if (failedProbeCount == MAX_FAILED_PROBE_COUNT) {
-                        throw new HttpTimeoutException("the node has stopped answering " + PROBE_PATH);
+                        throw new SocketTimeoutException("the node has stopped answering " + PROBE_PATH);
                     }
                     failedProbeCount = isAnswering(node, probeInterval) ? 0 : failedProbeCount + 1;
                 }
             }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } finally {
-            if (!response.isDone()) {
-                // This closes the connection, so that a paused node drops the file when it resumes.
-                response.cancel(/* mayInterruptIfRunning= */ true);
-            }
+        } catch (IOException | InterruptedException e) {
+            // This closes the connection, so that a paused node drops the file when it resumes.
+            call.cancel();
+            throw e;
         }
     }
 
     private boolean isAnswering(URI node, Duration timeout) throws InterruptedException {
         try {
-            http.send(
-                    buildRequest(
-                            node, ApiRequest.createRequest("GET", PROBE_PATH).withAttemptTimeout(timeout)),
-                    HttpResponse.BodyHandlers.discarding());
+            awaitResponse(
+                            node,
+                            ApiRequest.createRequest("GET", PROBE_PATH).withAttemptTimeout(timeout),
+                            new AtomicInteger())
+                    .close();
             return true;
         } catch (IOException _) {
             return false;
         }
     }
 
+    /** Goes by the status, because a proxy's response has no problem type. */
     private static boolean isRetryable(Problem problem) {
-        return problem.hasType(ProblemType.OVERLOADED)
-                || problem.hasType(ProblemType.UNAVAILABLE)
-                || problem.hasType(ProblemType.OUTCOME_UNKNOWN);
+        return RETRYABLE_STATUS_CODES.contains(problem.status()) && !problem.hasType(ProblemType.PENDING);
     }
 
-    private HttpRequest buildRequest(URI node, ApiRequest request) {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(node.resolve(request.target()))
-                .method(request.method(), request.body())
-                .header("Authorization", "Bearer " + token)
-                .header("Content-Type", request.mediaType())
-                .header("Accept-Encoding", "gzip")
-                // A large body is sent only once the node has accepted the token, and a file never waits in a paused
-                // node.
-                .expectContinue(request.isUpload() || request.body().contentLength() > MAX_IMMEDIATE_BODY_BYTES)
-                .timeout(request.attemptTimeout());
-        String key = request.idempotencyKey();
-        if (key != null) {
-            builder.header(ApiRequest.IDEMPOTENCY_KEY_HEADER, key);
+    private Request.Builder buildRequest(URI node, ApiRequest request) {
+        var builder = new Request.Builder()
+                .url(node.resolve(request.target()).toString())
+                .method(request.method(), request.method().equals("GET") ? null : createBody(request))
+                .header("Authorization", "Bearer " + token);
+        // A large body is sent only once the node has accepted the token, and a file never waits in a paused node.
+        if (request.isUpload() || request.body().sizeIfKnown().or(0L) > MAX_IMMEDIATE_BODY_BYTES) {
+            builder.header("Expect", "100-continue");
         }
-        return builder.build();
+        String key = request.idempotencyKey();
+        return key == null ? builder : builder.header(ApiRequest.IDEMPOTENCY_KEY_HEADER, key);
     }
 
-    private static Problem readProblem(HttpResponse<InputStream> response) throws IOException {
-        try (InputStream body = response.body()) {
-            if (response.headers().firstValue("Content-Type").orElse("").startsWith(Problem.MEDIA_TYPE)) {
-                return Mappers.JSON.readValue(body.readAllBytes(), Problem.class);
+    private static RequestBody createBody(ApiRequest request) {
+        return new RequestBody() {
+            @Override
+            public MediaType contentType() {
+                return MediaType.get(request.mediaType());
             }
-            String detail = "%s answered with HTTP status %d".formatted(response.uri(), response.statusCode());
-            return new Problem("about:blank", "HTTP error", response.statusCode(), detail, null, null, null);
+
+            @Override
+            public long contentLength() {
+                return request.body().sizeIfKnown().or(-1L);
+            }
+
+            @Override
+            public void writeTo(BufferedSink sink) throws IOException {
+                request.body().copyTo(sink.outputStream());
+            }
+        };
+    }
+
+    private static Problem readProblem(Response response) throws IOException {
+        try (response) {
+            if (Strings.nullToEmpty(response.header("Content-Type")).startsWith(Problem.MEDIA_TYPE)) {
+                return Mappers.JSON.readValue(response.body().bytes(), Problem.class);
+            }
+            String detail = "%s answered with HTTP status %d"
+                    .formatted(response.request().url(), response.code());
+            return new Problem("about:blank", "HTTP error", response.code(), detail, null, null, null);
         }
     }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.ByteSource;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemException;
@@ -46,7 +47,7 @@ import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionEventStatus;
 import io.gridshed.server.rpc.RpcServer;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -202,7 +203,7 @@ class RegionControlTest {
                 "POST",
                 "/v1/events/cut-reason/cancel",
                 "application/json",
-                BodyPublishers.ofString("{\"reason\": \"oxygen \\ud83c\"}"),
+                ByteSource.wrap("{\"reason\": \"oxygen \\ud83c\"}".getBytes(StandardCharsets.UTF_8)),
                 null,
                 TIMEOUT,
                 null);

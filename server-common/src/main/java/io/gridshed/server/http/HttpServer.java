@@ -98,6 +98,10 @@ public final class HttpServer implements AutoCloseable {
                         HandlerType.findOrCreate(route.method()),
                         route.path(),
                         exchange -> serveRequest(route, exchange));
+                if (route.method().equals("GET")) {
+                    // Javalin would answer 200 without running the handler. Jetty drops the body.
+                    config.routes.head(route.path(), exchange -> serveRequest(route, exchange));
+                }
             }
         });
     }

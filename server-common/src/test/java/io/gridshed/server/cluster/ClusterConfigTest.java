@@ -70,6 +70,13 @@ class ClusterConfigTest {
         assertThat(node.getOperatorUri()).hasToString("https://[::1]:7400");
     }
 
+    @ParameterizedTest
+    @CsvSource({"grid_north_1", "north.grid.test.", "north..test", "-north", "north-.test", "10.0.1"})
+    void refusesAHostNameThatTlsRejects(String host) {
+        assertThatThrownBy(() -> new NodeConfig("north-1", "north", NodeConfig.Role.VOTER, host, "::", "::1", 7400))
+                .hasMessageContaining("host='" + host + "' is not valid in TLS");
+    }
+
     @Test
     void refusesANodeListThatExceedsOneDatagram() {
         var layout = new ClusterLayout(List.of("north"), ZoneId.of("UTC"), 1, 1, 0, 300);

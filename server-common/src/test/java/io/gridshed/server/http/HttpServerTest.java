@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.io.ByteSource;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemException;
@@ -23,7 +26,7 @@ import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -31,7 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.zip.GZIPInputStream;
+import okhttp3.Dns;
+import okhttp3.Response;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -218,10 +222,36 @@ class HttpServerTest {
     }
 
     @Test
-    void compressesACsvExport() {
+    void compressesACsvExport() throws IOException {
+        try (Response response = sendRequest("GET", "/export")) {
+            assertThat(response.networkResponse().header("Content-Encoding")).isEqualTo("gzip");
+        }
         assertThat(client.openResponse(ApiRequest.createRequest("GET", "/export")))
-                .isInstanceOf(GZIPInputStream.class)
                 .hasContent("device_id\na\n");
+    }
+
+    @Test
+    void answersHeadWithTheStatusOfGet() throws IOException {
+        try (Response valid = sendRequest("HEAD", "/export");
+                Response invalid = sendRequest("HEAD", "/export?unknown=1")) {
+            assertThat(valid.code()).isEqualTo(200);
+            assertThat(invalid.code()).isEqualTo(400);
+        }
+    }
+
+    private Response sendRequest(String method, String target) throws IOException {
+        return HttpClients.createBuilder(directory.getSecrets().getAuthorityCertificateFile(), Dns.SYSTEM)
+                .build()
+                .newCall(new okhttp3.Request.Builder()
+                        .url(context.node().getOperatorUri() + target)
+                        .method(method, null)
+                        .header(
+                                "Authorization",
+                                "Bearer "
+                                        + KeyFiles.readText(
+                                                directory.getSecrets().getAdministratorTokenFile()))
+                        .build())
+                .execute();
     }
 
     @Test
@@ -236,7 +266,7 @@ class HttpServerTest {
                 "POST",
                 "/events",
                 "application/x-www-form-urlencoded",
-                BodyPublishers.ofString(body),
+                ByteSource.wrap(body.getBytes(StandardCharsets.UTF_8)),
                 null,
                 Duration.ofMinutes(1),
                 null);
