@@ -72,6 +72,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [A node that serves 5 s after its start](start-time.md)
 - [Detecting a site that starts from old disks](site-rollback.md)
 - [Backup and restore](backup-and-restore.md)
+- [A continuous archive](archive.md)
 - [Upgrading a running cluster](upgrade.md)
 
 ## Readings and results

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.log.FilePageStore;
+import io.gridshed.center.log.GatedEntries;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
@@ -19,6 +20,7 @@ import io.gridshed.core.center.PageStore;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
+import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
@@ -57,7 +59,12 @@ public final class CenterNode {
         var resultChains = new ResultVersionChains();
         var stateMachine =
                 new CenterStateMachine(resultChains, context.runtime().getWaiter(), createPageStore);
-        ReplicatedLog log = context.startLog(LogKind.CENTER, stateMachine);
+        ReplicatedLog log = ArchivedLog.startLog(
+                context,
+                LogKind.CENTER,
+                stateMachine,
+                new ArchivedLog.Rules(new GatedEntries(stateMachine), null),
+                recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
         var clock = new CenterClock(context.timeSource(), links::listContacts);

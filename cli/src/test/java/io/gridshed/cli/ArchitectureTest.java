@@ -27,6 +27,7 @@ class ArchitectureTest {
             "agent",
             "core",
             "replication",
+            "archive",
             "migration",
             "client",
             "server",

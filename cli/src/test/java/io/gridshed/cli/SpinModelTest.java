@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Checks the models in {@code model/} exhaustively, and each of their injected bugs. It needs Spin and gcc. */
 class SpinModelTest {
     static final List<String> MODELS = List.of(
+            "archive.pml",
             "commands.pml",
             "membership.pml",
             "observations.pml",

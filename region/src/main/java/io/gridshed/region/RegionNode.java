@@ -12,12 +12,14 @@ import io.gridshed.region.control.CellRevocations;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.observation.CellQueryExecutor;
+import io.gridshed.region.readings.GatedReadings;
 import io.gridshed.region.readings.RegionReadings;
 import io.gridshed.region.readings.UploadRelay;
 import io.gridshed.region.results.RegionResults;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
+import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
@@ -73,7 +75,9 @@ public final class RegionNode {
                     observations,
                     resultStore,
                     resultStore,
-                    adapters.openReadingsStorage(context, control.getLog()));
+                    adapters.openReadingsStorage(context, control.getLog())
+                            .withArchive(
+                                    context, new ArchivedLog.Rules(GatedReadings::isGatedEntry, control.getLog())));
             closer.register(readings::close);
             // Only this log's leader computes the results that the center requests.
             readings.getLog()

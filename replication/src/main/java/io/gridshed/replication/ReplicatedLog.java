@@ -70,6 +70,22 @@ public interface ReplicatedLog extends AutoCloseable {
         return CompletableFuture.failedFuture(new UnsupportedOperationException("This log keeps no snapshots"));
     }
 
+    /**
+     * Waits until the entries of {@code scope} would survive the loss of the whole site. Unlike the other methods, this one
+     * blocks while an entry is being applied, so the caller must not hold a lock of the state machine.
+     *
+     * @return a future of the last index in {@code scope}. It fails with {@link LogUnavailableException} if the archive does
+     *     not confirm in time. A log without an archive returns 0 at once.
+     */
+    default CompletableFuture<Long> awaitArchived(ArchiveScope scope) {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    /** Returns whether the archive proves that this log was rolled back, or was replaced by a restored one. */
+    default boolean conflictsWithArchive() {
+        return false;
+    }
+
     /** Stops this node's replica and fails its pending futures. */
     @Override
     void close();

@@ -5,11 +5,13 @@ import com.google.common.io.MoreFiles;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.client.config.ArchiveSettings;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.cluster.SecretGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,8 +81,15 @@ final class BundleCommand implements Callable<Integer> {
     }
 
     /** A center node also needs the files in the secrets directory that its OpenADR settings name. */
-    private static List<Path> listSecretFiles(ClusterSecrets secrets, ClusterConfig config, NodeConfig node) {
+    private static List<Path> listSecretFiles(ClusterSecrets secrets, ClusterConfig config, NodeConfig node)
+            throws IOException {
         List<Path> files = new ArrayList<>(secrets.listNodeFiles(node.id()));
+        if (node.isVoter()) {
+            files.add(secrets.getBackupSecretFile());
+            if (ArchiveLocations.needsCredentials(ArchiveLocations.resolveUrl(config, secrets))) {
+                files.add(secrets.getArchiveCredentialsFile());
+            }
+        }
         JsonNode openAdr = config.settings().get("openadr");
         if (node.isCenter() && openAdr != null) {
             Stream.of("client_secret_file", "ca_file")
@@ -101,7 +110,15 @@ final class BundleCommand implements Callable<Integer> {
             ClusterDirectory.createPrivateDirectories(Objects.requireNonNull(copy.getParent()));
             SecretGenerator.writeSecret(copy, Files.readString(file));
         }
-        Files.copy(directory.configFile(), bundle.configFile());
+        ClusterConfig config = directory.readConfig();
+        if (ArchiveSettings.readSettings(config).url() == null) {
+            // The default location is relative to the administration directory.
+            bundle.writeConfig(config.withSettings(
+                    ArchiveSettings.SECTION,
+                    new ArchiveSettings(ArchiveLocations.resolveUrl(config, directory.getSecrets()))));
+        } else {
+            Files.copy(directory.configFile(), bundle.configFile());
+        }
         if (movesLogs) {
             // Moved, not copied: a second copy, installed later, would roll the node back.
             MoreFiles.createParentDirectories(bundle.getNodeDirectory(nodeId));

@@ -4,7 +4,6 @@ import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.ScenarioFiles;
 import java.io.IOException;
@@ -29,6 +28,9 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     private LayoutOptions layout;
 
+    @Mixin
+    private ArchiveOptions archive;
+
     @Option(
             names = "--scenario",
             paramLabel = "FILE",
@@ -47,7 +49,7 @@ final class InitCommand implements Callable<Integer> {
             config = ScenarioSettings.applySettings(
                     ScenarioFiles.readScenario(scenarioFile, overrides).scenario(), config);
         }
-        ClusterInitializer.initializeCluster(directory, config);
+        archive.initializeCluster(directory, config);
         command.commandLine().getOut().println("Wrote " + directory.configFile());
         return ExitStatus.SUCCESS;
     }

@@ -7,7 +7,6 @@ import io.gridshed.cli.process.ClusterMonitor;
 import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.server.cluster.ClusterInitializer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -34,12 +33,15 @@ final class UpCommand implements Callable<Integer> {
     @Mixin
     private LayoutOptions layout;
 
+    @Mixin
+    private ArchiveOptions archive;
+
     @Override
     public Integer call() throws IOException {
         PrintWriter progress = command.commandLine().getErr();
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         if (!Files.exists(directory.configFile())) {
-            ClusterInitializer.initializeCluster(directory, layout.createConfig());
+            archive.initializeCluster(directory, layout.createConfig());
             progress.println("Wrote " + directory.configFile());
         }
         ClusterConfig config = directory.readConfig();

@@ -40,7 +40,12 @@ class DeploymentCommandsTest {
         cluster = ClusterDirectory.locateCluster(directory.resolve("admin"));
         assertThat(runCli("cluster init --hosts center=a,b,c --hosts north=a,d,e"))
                 .isEqualTo(2);
-        assertThat(runCli("cluster init --time-zone UTC --hosts center=a,b,c --hosts north=a,d,e"))
+        String command = "cluster init --time-zone UTC --hosts center=a,b,c --hosts north=a,d,e";
+        for (String archive :
+                List.of("", " --archive file:relative", " --archive ftp://a/b", " --archive s3://bucket")) {
+            assertThat(runCli(command + archive)).as(archive).isEqualTo(2);
+        }
+        assertThat(runCli(command + " --archive " + directory.resolve("archive").toUri()))
                 .isZero();
     }
 
@@ -61,6 +66,7 @@ class DeploymentCommandsTest {
                             "node-north-2.pem",
                             "node-north-2-key.pem",
                             "device-secret",
+                            "backup-secret",
                             "token-secret",
                             "results-key.pem",
                             "results-public.pem");
@@ -132,7 +138,8 @@ class DeploymentCommandsTest {
     void takesTheReadingIntervalAndSettingsFromAScenario() throws IOException {
         cluster = ClusterDirectory.locateCluster(directory.resolve("from-scenario"));
         Path scenarioFile = directory.resolve("scenario.yaml");
-        String command = "cluster init --hosts center=a --hosts north=b --scenario " + scenarioFile;
+        String command = "cluster init --hosts center=a --hosts north=b --scenario " + scenarioFile + " --archive "
+                + directory.resolve("archive").toUri();
         String scenario = Resources.toString(
                 Resources.getResource("io/gridshed/cli/scenario/leader-loss.yaml"), StandardCharsets.UTF_8);
 

@@ -38,9 +38,14 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("admin.token");
     }
 
-    /** Returns the file with the keys that encrypt backups. No node needs it. */
+    /** Returns the file with the keys that encrypt the archive and backups. */
     public Path getBackupSecretFile() {
         return directory.resolve("backup-secret");
+    }
+
+    /** Returns the YAML file with the {@code access_key_id} and {@code secret_access_key} of an S3 archive. */
+    public Path getArchiveCredentialsFile() {
+        return directory.resolve("archive-credentials.yaml");
     }
 
     public Path getResultsKeyFile() {

@@ -83,7 +83,7 @@ public final class CellTable {
         return ++lastEpoch;
     }
 
-    long getLastEpoch() {
+    public long getLastEpoch() {
         return lastEpoch;
     }
 

@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.auth.AuditRecorder;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
@@ -71,7 +72,12 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      */
     public static RegionControl startControl(
             NodeContext context, RegionStateMachine state, RegionObservations observations) throws IOException {
-        ReplicatedLog log = context.startLog(LogKind.CONTROL, new ControlStateMachine(state));
+        ReplicatedLog log = ArchivedLog.startLog(
+                context,
+                LogKind.CONTROL,
+                new ControlStateMachine(state),
+                ArchivedLog.Rules.NONE,
+                recorder -> context.startLog(LogKind.CONTROL, recorder));
         var regionControl = new RegionControl(context, log, state, observations);
         regionControl.registerMetrics(context);
         log.addLeaderDuty("clock", regionControl::isClockValid);

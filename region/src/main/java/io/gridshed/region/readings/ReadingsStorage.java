@@ -7,9 +7,11 @@ import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -37,6 +39,17 @@ public record ReadingsStorage(ReadingStore store, Function<StateMachine, Replica
             ReplicatedLog log = RaftLog.startLogAfter(precondition, options, stateMachine);
             var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
             return log;
+        });
+    }
+
+    /** Returns this storage with a log that is archived. */
+    public ReadingsStorage withArchive(NodeContext context, ArchivedLog.Rules rules) {
+        return new ReadingsStorage(store, stateMachine -> {
+            try {
+                return ArchivedLog.startLog(context, LogKind.READINGS, stateMachine, rules, startLog);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         });
     }
 }

@@ -21,7 +21,11 @@ public final class ClusterInitializer {
     /** Refuses a directory that holds any part of a cluster, because new secrets would lock out its devices. */
     public static void initializeCluster(ClusterDirectory directory, ClusterConfig config) throws IOException {
         ClusterSecrets secrets = directory.getSecrets();
-        for (Path path : List.of(directory.configFile(), secrets.directory(), directory.resolvePath("nodes"))) {
+        for (Path path : List.of(
+                directory.configFile(),
+                secrets.directory(),
+                directory.resolvePath("nodes"),
+                directory.resolvePath("archive"))) {
             if (Files.exists(path)) {
                 throw new InvalidInputException(path + " already exists. Choose another directory for a new cluster.");
             }

@@ -1,9 +1,13 @@
 package io.gridshed.server.node;
 
+import io.gridshed.archive.ArchiveLimits;
+import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.task.TaskThreads;
+import java.io.IOException;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +20,15 @@ public interface NodeRuntime extends TaskThreads {
 
     /** See {@link RaftLog#startLog}. */
     ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
+
+    /** Opens the store of the cluster's archive, without contacting it. */
+    default ObjectStore openArchiveStore(NodeContext context) throws IOException {
+        return ArchiveLocations.openStore(context.config(), context.secrets());
+    }
+
+    default ArchiveLimits getArchiveLimits() {
+        return ArchiveLimits.DEFAULT;
+    }
 
     /** Stops a node whose state is wrong, or whose log has failed. */
     void haltNode(Throwable cause);

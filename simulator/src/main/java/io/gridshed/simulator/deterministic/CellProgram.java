@@ -37,7 +37,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     private static final double PLANNER_PAUSE_PROBABILITY = 0.15;
 
     private final SimulationContext context;
-    private final SimulatedCluster cluster;
+
     private final HomeNetwork homeNetwork;
     private final List<Route> routes;
     private @Nullable ControlPlane control;
@@ -53,9 +53,9 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
             SimulatedCluster cluster,
             HomeNetwork homeNetwork)
             throws IOException {
-        super(process, Map.of(LogKind.CONTROL, controlGroup, LogKind.READINGS, readingsGroup));
+        super(process, cluster, Map.of(LogKind.CONTROL, controlGroup, LogKind.READINGS, readingsGroup));
         this.context = context;
-        this.cluster = cluster;
+
         this.homeNetwork = homeNetwork;
         routes = RegionNode.startSubsystems(cluster.createNodeContext(this), this, cluster.createCloser())
                 .routes();

@@ -19,7 +19,7 @@ final class CenterProgram extends NodeProgram {
     private final List<Route> routes;
 
     CenterProgram(SimulatedProcess process, LogGroup group, SimulatedCluster cluster) throws IOException {
-        super(process, Map.of(LogKind.CENTER, group));
+        super(process, cluster, Map.of(LogKind.CENTER, group));
         endpoint.addService(new WallClockService(process.getHost()));
         routes = CenterNode.startSubsystems(cluster.createNodeContext(this), cluster.createCloser())
                 .routes();

@@ -3,6 +3,8 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.gridshed.archive.ArchiveLimits;
+import io.gridshed.archive.ObjectStore;
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
 import io.gridshed.client.http.Problem;
@@ -40,11 +42,13 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
 
     final SimulatedProcess process;
     final RpcEndpoint endpoint;
+    final SimulatedCluster cluster;
 
     private final Map<LogKind, LogGroup> groups;
     private final Map<LogKind, SimulatedLog> logs = new EnumMap<>(LogKind.class);
 
-    NodeProgram(SimulatedProcess process, Map<LogKind, LogGroup> groups) {
+    NodeProgram(SimulatedProcess process, SimulatedCluster cluster, Map<LogKind, LogGroup> groups) {
+        this.cluster = cluster;
         this.process = process;
         this.groups = groups;
         endpoint = new RpcEndpoint(process, new HashMap<>());
@@ -117,6 +121,16 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     public final ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
         logs.put(kind, requireNonNull(groups.get(kind)).startReplica(process, stateMachine));
         return getLog(kind);
+    }
+
+    @Override
+    public final ObjectStore openArchiveStore(NodeContext context) {
+        return cluster.getArchive().connectProcess(process);
+    }
+
+    @Override
+    public final ArchiveLimits getArchiveLimits() {
+        return cluster.getArchiveLimits();
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
+import io.gridshed.archive.ArchiveLimits;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
@@ -17,6 +18,7 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.log.SimulatedArchive;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.RpcEndpoint;
@@ -48,6 +50,8 @@ final class SimulatedCluster implements RpcNetwork {
     private final ClusterConfig config;
     private final ClusterSecrets secrets;
     private final Path root;
+    private final SimulatedArchive archive = new SimulatedArchive();
+    private final ArchiveLimits archiveLimits;
     private final List<Closer> closers = new ArrayList<>();
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<String, NodeList> nodeLists;
@@ -59,6 +63,10 @@ final class SimulatedCluster implements RpcNetwork {
     SimulatedCluster(SimulationContext context, Path root, HomeNetwork homeNetwork) throws IOException {
         this.context = context;
         this.root = root;
+        archiveLimits = new ArchiveLimits(
+                context.random().drawLogUniform(10_000, 1_000_000),
+                context.random().nextInt(20, 300),
+                Long.MAX_VALUE);
         config = SimulatedConfiguration.createConfig(context.parameters());
         secrets = SimulatedConfiguration.writeSecrets(root.resolve("secrets"));
         metrics.config().meterFilter(MeterFilter.deny());
@@ -88,6 +96,14 @@ final class SimulatedCluster implements RpcNetwork {
 
     ClusterConfig getConfig() {
         return config;
+    }
+
+    SimulatedArchive getArchive() {
+        return archive;
+    }
+
+    ArchiveLimits getArchiveLimits() {
+        return archiveLimits;
     }
 
     Map<String, NodeList> getNodeLists() {

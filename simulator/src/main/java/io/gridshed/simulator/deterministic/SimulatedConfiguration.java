@@ -72,6 +72,7 @@ final class SimulatedConfiguration {
         var secrets = new ClusterSecrets(Files.createDirectories(directory));
         Files.writeString(secrets.getDeviceSecretFile(), HexFormat.of().formatHex(SECRET));
         Files.writeString(secrets.getTokenSecretFile(), HexFormat.of().formatHex(SECRET));
+        Files.writeString(secrets.getBackupSecretFile(), HexFormat.of().formatHex(SECRET));
         try (var writer = new PemWriter(Files.newBufferedWriter(secrets.getResultsKeyFile()))) {
             writer.writeObject(
                     new PemObject("PRIVATE KEY", Bytes.concat(HexFormat.of().parseHex(ED25519_KEY_PREFIX), SECRET)));

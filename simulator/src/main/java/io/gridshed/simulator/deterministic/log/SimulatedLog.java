@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import io.gridshed.archive.RecordingStateMachine;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.Leadership;
@@ -84,8 +85,9 @@ public final class SimulatedLog implements ReplicatedLog {
         process.scheduleTask(0, this::applyRestartRule);
     }
 
+    /** Returns the state machine of the node, without the archiver's wrapper. */
     public StateMachine getStateMachine() {
-        return stateMachine;
+        return ((RecordingStateMachine) stateMachine).getDelegate();
     }
 
     /** Delays each entry by the microseconds that {@code drawDelayMicros} returns for it, as a slow proposer would. */

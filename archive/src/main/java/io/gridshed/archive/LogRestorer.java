@@ -1,0 +1,187 @@
+package io.gridshed.archive;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.io.MoreFiles;
+import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.archive.proto.ArchiveRecord;
+import io.gridshed.archive.proto.ArchivedChunk;
+import io.gridshed.archive.proto.ArchivedEntry;
+import io.gridshed.archive.proto.ArchivedFile;
+import io.gridshed.archive.proto.ArchivedSnapshot;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Replays one log's archive, and starts its next generation. Not thread-safe. */
+public final class LogRestorer {
+    /** The writer of a generation's first record. No node can have this identifier. */
+    private static final String WRITER = "(restore)";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LogRestorer.class);
+
+    private final LogArchive archive;
+    private final LogArchive.End end;
+
+    /** The arguments with which every replica of a restored log is created. */
+    public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
+
+    private LogRestorer(LogArchive archive, LogArchive.End end) {
+        this.archive = archive;
+        this.end = end;
+    }
+
+    /** Reads the archive's end, to which all other methods refer. */
+    public static LogRestorer openArchive(LogArchive archive) throws IOException {
+        return new LogRestorer(archive, archive.findEnd(ArchiveHead.getDefaultInstance()));
+    }
+
+    public ArchiveHead getHead() {
+        return end.head();
+    }
+
+    /** Reads and authenticates every object that a restore needs. */
+    public void verifyArchive() throws IOException {
+        findIntactSnapshot(null);
+    }
+
+    /** Gives the empty {@code stateMachine} the state after the last archived entry. It may link to files in the new {@code directory}. */
+    public void replayArchive(StateMachine stateMachine, Path directory) throws IOException {
+        ArchivedSnapshot snapshot = findIntactSnapshot(directory);
+        stateMachine.restoreSnapshot(directory);
+        readEntries(
+                snapshot,
+                entry -> stateMachine.applyEntry(
+                        entry.getIndex(), entry.getContent().toByteArray()));
+    }
+
+    /** Returns the last index of the restored log. No entry has it, so the restore may use it for a change of its own. */
+    public long getRestoredIndex() {
+        return end.head().getPosition().getIndex() + 1;
+    }
+
+    /**
+     * Archives the snapshot in {@code directory} as the start of a new generation, after which no earlier node can append.
+     *
+     * @throws IOException also if a node has appended since {@link #openArchive}
+     */
+    public RestoredLog startGeneration(Path directory, long lastIndex, long nowMillis) throws IOException {
+        long sequence = end.lastSequence() + 1;
+        ArchiveRecord.Builder record = ArchiveRecord.newBuilder();
+        record.getHeadBuilder()
+                .setSequence(sequence)
+                .setSnapshotSequence(sequence)
+                .setGeneration(end.head().getGeneration() + 1)
+                .setPosition(LogTail.createPosition(lastIndex))
+                .setTimeMillis(nowMillis)
+                .setSnapshotMillis(nowMillis)
+                .setWriter(WRITER);
+        record.getSnapshotBuilder()
+                .setLastIndex(lastIndex)
+                .setReplaySequence(sequence)
+                .addAllFiles(new SnapshotUploader(archive)
+                        .uploadFiles(
+                                directory, FileTime.fromMillis(0), end.head().getSnapshotSequence()));
+        if (!archive.listSequences(end.lastSequence()).isEmpty() || !archive.createRecord(record)) {
+            throw new IOException(
+                    "A node has written to archive=%s during the restore. Stop every node of that site, and restore again."
+                            .formatted(archive.getName()));
+        }
+        RecordingStateMachine.writePositionFile(directory, LogTail.createSnapshot(lastIndex));
+        return new RestoredLog(LogArchive.computeFirstTerm(record.getHead().getGeneration()), lastIndex, directory);
+    }
+
+    /** An earlier snapshot with more entries gives the same state as a damaged later one. */
+    private ArchivedSnapshot findIntactSnapshot(@Nullable Path directory) throws IOException {
+        if (end.lastSequence() == 0) {
+            throw new IOException("archive=" + archive.getName() + " is empty");
+        }
+        long sequence = archive.readRecord(end.lastSequence()).getHead().getSnapshotSequence();
+        DamagedArchiveException firstDamage = null;
+        while (sequence > 0) {
+            try {
+                ArchivedSnapshot snapshot = archive.readRecord(sequence).getSnapshot();
+                readEntries(snapshot, _ -> {});
+                readFiles(snapshot, directory);
+                return snapshot;
+            } catch (DamagedArchiveException e) {
+                LOG.warn("The snapshot of record={} is unusable: {}", sequence, e.getMessage());
+                firstDamage = requireNonNullElse(firstDamage, e);
+                sequence = findPreviousSnapshot(sequence);
+            }
+        }
+        throw requireNonNull(firstDamage);
+    }
+
+    /** Returns 0 if this generation has none. */
+    private long findPreviousSnapshot(long snapshotSequence) throws IOException {
+        try {
+            ArchiveHead head = archive.readRecord(snapshotSequence - 1).getHead();
+            return head.getGeneration() == end.head().getGeneration() ? head.getSnapshotSequence() : 0;
+        } catch (DamagedArchiveException _) {
+            return 0;
+        }
+    }
+
+    /** @param directory null to discard the content */
+    private void readFiles(ArchivedSnapshot snapshot, @Nullable Path directory) throws IOException {
+        if (directory != null) {
+            DurableFiles.deleteTree(directory);
+            Files.createDirectories(directory);
+        }
+        for (ArchivedFile file : snapshot.getFilesList()) {
+            try (OutputStream output =
+                    directory == null ? OutputStream.nullOutputStream() : createFile(directory, file.getPath())) {
+                for (ArchivedChunk chunk : file.getChunksList()) {
+                    output.write(archive.readChunk(chunk.getName()));
+                }
+            }
+        }
+    }
+
+    private static OutputStream createFile(Path directory, String relativePath) throws IOException {
+        Path file = directory.resolve(relativePath).normalize();
+        if (!file.startsWith(directory.normalize())) {
+            throw new DamagedArchiveException("path=" + relativePath + " is outside its snapshot");
+        }
+        MoreFiles.createParentDirectories(file);
+        return Files.newOutputStream(file);
+    }
+
+    /** Skips a damaged record only if the later ones prove that it had no entry after {@code snapshot}. */
+    private void readEntries(ArchivedSnapshot snapshot, Consumer<ArchivedEntry> consumer) throws IOException {
+        long index = snapshot.getLastIndex();
+        String damage = "a snapshot replaces them";
+        for (long sequence = snapshot.getReplaySequence(); sequence <= end.lastSequence(); sequence++) {
+            ArchiveRecord record;
+            try {
+                record = archive.readRecord(sequence);
+            } catch (DamagedArchiveException e) {
+                damage = e.getMessage();
+                continue;
+            }
+            if (record.getPrecedingIndex() > index) {
+                break;
+            }
+            for (ArchivedEntry entry : record.getEntriesList()) {
+                if (entry.getIndex() > index) {
+                    consumer.accept(entry);
+                    index = entry.getIndex();
+                }
+            }
+        }
+        if (index != end.head().getPosition().getIndex()) {
+            throw new DamagedArchiveException(
+                    "archive=%s lacks the entries after index=%d: %s".formatted(archive.getName(), index, damage));
+        }
+    }
+}

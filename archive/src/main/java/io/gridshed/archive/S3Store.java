@@ -1,0 +1,150 @@
+package io.gridshed.archive;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** An {@link ObjectStore} in a bucket of an S3-compatible server that supports {@code If-None-Match} on {@code PutObject}. */
+public final class S3Store implements ObjectStore {
+    private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(45);
+    private static final String PROBE_KEY = "conditional-write-probe";
+
+    private final Location location;
+    private final S3Client client;
+    private volatile boolean hasConditionalWrites;
+
+    /** @param prefix empty, or ends with a slash */
+    public record Location(URI endpoint, String region, String bucket, String prefix) {}
+
+    /** The client uses only these arguments: it reads no profile, and asks no metadata service. */
+    public S3Store(Location location, String accessKeyId, String secretAccessKey) {
+        this.location = location;
+        client = S3Client.builder()
+                .endpointOverride(location.endpoint())
+                .region(Region.of(location.region()))
+                .credentialsProvider(
+                        StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .forcePathStyle(true)
+                // Not every compatible server accepts the trailing checksums. Each object has its own authentication
+                // tag.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .connectionTimeout(CONNECTION_TIMEOUT)
+                        .socketTimeout(SOCKET_TIMEOUT)
+                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                .overrideConfiguration(configuration -> configuration
+                        .apiCallTimeout(CALL_TIMEOUT)
+                        .defaultProfileFile(ProfileFile.aggregator().build()))
+                .build();
+    }
+
+    @Override
+    public boolean createObject(String key, byte[] content) throws IOException {
+        if (!hasConditionalWrites) {
+            // A server that ignores the condition would let two writers overwrite each other's records.
+            putIfAbsent(PROBE_KEY, new byte[1]);
+            if (putIfAbsent(PROBE_KEY, new byte[1])) {
+                throw new IOException(
+                        "endpoint=" + location.endpoint() + " ignores If-None-Match, which the archive requires");
+            }
+            hasConditionalWrites = true;
+        }
+        return putIfAbsent(key, content);
+    }
+
+    @Override
+    public Optional<byte[]> readObject(String key) throws IOException {
+        return callServer(key, () -> {
+            try {
+                return Optional.of(client.getObjectAsBytes(
+                                request -> request.bucket(location.bucket()).key(location.prefix() + key))
+                        .asByteArrayUnsafe());
+            } catch (NoSuchKeyException _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public List<String> listNames(String directory, String afterName) throws IOException {
+        String prefix = location.prefix() + directory + "/";
+        return callServer(
+                directory,
+                () -> client
+                        .listObjectsV2Paginator(request -> request.bucket(location.bucket())
+                                .prefix(prefix)
+                                .delimiter("/")
+                                .startAfter(afterName.isEmpty() ? null : prefix + afterName))
+                        .contents()
+                        .stream()
+                        .map(S3Object::key)
+                        .map(key -> key.substring(prefix.length()))
+                        .sorted()
+                        .toList());
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        callServer(
+                key,
+                () -> client.deleteObject(
+                        request -> request.bucket(location.bucket()).key(location.prefix() + key)));
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private boolean putIfAbsent(String key, byte[] content) throws IOException {
+        return callServer(key, () -> {
+            try {
+                client.putObject(
+                        request -> request.bucket(location.bucket())
+                                .key(location.prefix() + key)
+                                .ifNoneMatch("*"),
+                        RequestBody.fromBytes(content));
+                return true;
+            } catch (S3Exception e) {
+                if (e.statusCode() != HttpURLConnection.HTTP_PRECON_FAILED) {
+                    throw e;
+                }
+                return false;
+            }
+        });
+    }
+
+    private <T> T callServer(String key, Supplier<T> call) throws IOException {
+        try {
+            return call.get();
+        } catch (SdkException | UncheckedIOException e) {
+            throw new IOException(
+                    "endpoint=%s bucket=%s key=%s: %s"
+                            .formatted(location.endpoint(), location.bucket(), location.prefix() + key, e.getMessage()),
+                    e);
+        }
+    }
+}

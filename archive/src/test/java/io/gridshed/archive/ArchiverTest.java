@@ -1,0 +1,225 @@
+package io.gridshed.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.replication.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchiverTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    @TempDir
+    private Path directory;
+
+    private DirectoryStore store;
+    private TestReplica leader;
+
+    @BeforeEach
+    void startLeader() throws IOException {
+        store = new DirectoryStore(directory.resolve("archive"));
+        leader = startReplica(null);
+        leader.archiveEntries("medical", 3, SECOND);
+    }
+
+    @Test
+    void replaysEveryEntryAndStoresNoPlaintext() throws IOException {
+        assertThat(replayArchive()).hasSize(3).isEqualTo(leader.state.entries);
+        for (Path file : listObjects("")) {
+            assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain("medical");
+        }
+    }
+
+    @Test
+    void followerWritesOnlyOnDemandAndLeaderContinuesAfterIt() throws IOException {
+        TestReplica follower = startReplica(leader);
+        follower.log.setLeader(false);
+        follower.appendEntries("later", 2);
+        leader.appendEntries("later", 4);
+
+        assertThat(follower.archiver.archiveEntries(0, false)).isFalse();
+        assertThat(follower.archiver.archiveEntries(5, false)).isTrue();
+        assertThat(replayArchive()).hasSize(5);
+        leader.runArchiver(Duration.ZERO);
+
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void continuesWithSnapshotAfterBufferOverflows() throws IOException {
+        leader.appendEntries("unarchived", 500);
+
+        assertThat(leader.recorder.getTail().getBufferBytes()).isLessThanOrEqualTo(TestReplica.LIMITS.bufferBytes());
+        leader.archiveEntries("later", 2, SECOND);
+        assertThat(replayArchive()).hasSize(505).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void largeEntriesMakeSnapshotDue() throws IOException {
+        leader.archiveEntries("x".repeat(800), 1, SECOND);
+
+        assertThat(TestReplica.openArchive(store).readHead().getSnapshotSequence())
+                .isEqualTo(5);
+    }
+
+    @Test
+    void reportsLagWhileStoreIsUnavailable() throws IOException {
+        Path moved = Files.move(store.root(), directory.resolve("unmounted"));
+        Files.createFile(store.root());
+        leader.appendEntries("unarchived", 1);
+
+        assertThatThrownBy(() -> leader.runArchiver(MINUTE)).isInstanceOf(IOException.class);
+        assertThat(leader.archiver.getFinding().state()).isEqualTo(ArchiverState.UNAVAILABLE);
+        assertThat(leader.archiver.measureLag()).isEqualTo(MINUTE);
+
+        Files.move(moved, store.root(), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(leader.runArchiver(SECOND)).isEqualTo(ArchiverState.CURRENT);
+        assertThat(leader.archiver.measureLag()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 500})
+    void detectsRollbackAlsoAfterItsIndexIsRegainedAndNodeRestarts(int laterEntryCount) throws IOException {
+        TestReplica diskCopy = startReplica(leader);
+        leader.archiveEntries("lost", 2, SECOND);
+        diskCopy.appendEntries("other", laterEntryCount);
+
+        assertThat(startReplica(diskCopy).runArchiver(MINUTE)).isEqualTo(ArchiverState.ROLLED_BACK);
+        assertThat(diskCopy.runArchiver(MINUTE)).isEqualTo(ArchiverState.ROLLED_BACK);
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void restoreFencesEarlierNodes() throws IOException {
+        LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
+        restorer.startGeneration(writeSnapshot(), restorer.getRestoredIndex(), 0);
+        leader.appendEntries("late", 1);
+
+        assertThat(leader.runArchiver(Duration.ZERO)).isEqualTo(ArchiverState.SUPERSEDED);
+        assertThat(leader.archiver.getArchivedIndex()).isEqualTo(3);
+        assertThat(replayArchive()).hasSize(3);
+    }
+
+    @Test
+    void restoreFailsIfNodeHasWrittenMeanwhile() throws IOException {
+        LogRestorer restorer = LogRestorer.openArchive(TestReplica.openArchive(store));
+        Path snapshot = writeSnapshot();
+        leader.archiveEntries("late", 1, SECOND);
+
+        assertThatThrownBy(() -> restorer.startGeneration(snapshot, restorer.getRestoredIndex(), 0))
+                .hasMessageContaining("during the restore");
+        assertThat(replayArchive()).hasSize(4);
+    }
+
+    @Test
+    void everyDamagedObjectGivesWholeStateOrRefusal() throws IOException {
+        leader.archiveEntries("later", 10, SECOND);
+        int refusalCount = 0;
+        for (Path file : listObjects("")) {
+            byte[] content = corruptFile(file);
+            try {
+                assertThat(replayArchive()).as(file.toString()).isEqualTo(leader.state.entries);
+            } catch (DamagedArchiveException e) {
+                assertThat(e).hasMessageContaining(file.getFileName().toString());
+                refusalCount++;
+            }
+            Files.write(file, content);
+        }
+
+        // The two records after the last snapshot, and the chunk that all snapshots share.
+        assertThat(refusalCount).isEqualTo(3);
+    }
+
+    @Test
+    void refusesRecordUnderAnotherName() throws IOException {
+        List<Path> records = listObjects("records");
+        Files.copy(records.get(1), records.get(2), StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(this::replayArchive).isInstanceOf(DamagedArchiveException.class);
+    }
+
+    @Test
+    void nextSnapshotRepairsCorruptObjects() throws IOException {
+        for (Path file : listObjects("")) {
+            corruptFile(file);
+        }
+        leader.archiveEntries("later", 4, SECOND);
+
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void refillsErasedArchive() throws IOException {
+        DurableFiles.deleteTree(store.root());
+        leader.appendEntries("later", 1);
+        leader.runArchiver(Duration.ZERO);
+        leader.runArchiver(MINUTE);
+
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    @Test
+    void neverWritesToArchiveOfAnotherDeployment() {
+        var foreign = new LogArchive(store, List.of(new byte[] {1}), "north", "control");
+
+        assertThatThrownBy(() -> foreign.findEnd(ArchiveHead.getDefaultInstance()))
+                .hasMessageContaining("backup-secret");
+    }
+
+    @Test
+    void objectCountDoesNotGrowWithAge() throws IOException {
+        leader.archiveEntries("early", 50, MINUTE);
+        int objectCount = listObjects("").size();
+        leader.archiveEntries("late", 100, MINUTE);
+
+        assertThat(listObjects("")).hasSize(objectCount);
+        assertThat(listObjects("chunks"))
+                .filteredOn(file -> file.getFileName().toString().startsWith("0-"))
+                .as("the immutable file's first upload")
+                .hasSize(1);
+        assertThat(replayArchive()).isEqualTo(leader.state.entries);
+    }
+
+    private TestReplica startReplica(@Nullable TestReplica origin) throws IOException {
+        return new TestReplica(store, directory, origin);
+    }
+
+    private List<String> replayArchive() throws IOException {
+        return TestReplica.replayArchive(store, directory);
+    }
+
+    private Path writeSnapshot() throws IOException {
+        Path snapshot = Files.createTempDirectory(directory, "snapshot");
+        leader.state.captureSnapshot().writeTo(snapshot);
+        return snapshot;
+    }
+
+    private List<Path> listObjects(String kind) throws IOException {
+        return DurableFiles.listTree(store.root().resolve("north/control").resolve(kind)).stream()
+                .filter(Files::isRegularFile)
+                .toList();
+    }
+
+    /** Flips one bit, and returns the original content. */
+    private static byte[] corruptFile(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        byte[] corrupt = content.clone();
+        corrupt[corrupt.length / 2] ^= 1;
+        Files.write(file, corrupt);
+        return content;
+    }
+}
