@@ -1,5 +1,6 @@
 package io.gridshed.center;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
@@ -22,7 +23,6 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,7 +56,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
     public volatile double capacityWatts = 1e6;
-    public final Map<String, Double> omittedFractionsByPredecessorId = new ConcurrentHashMap<>();
+
     public volatile boolean isReachable = true;
     /** Exemptions are committed at once, and answered when this completes. */
     volatile CompletableFuture<Void> exemptionsInEffect = CompletableFuture.completedFuture(null);
@@ -108,6 +108,11 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                                                 .getSetEpoch()
                                                 .getEpoch())
                         .setLastCenterSequence(getLastSequence())
+                        .addAllUnfinishedEventIds(Sets.difference(events.keySet(), endedEventIds))
+                        .mergeFrom(
+                                eventCell == null
+                                        ? RegionStatus.getDefaultInstance()
+                                        : eventCell.describeConfirmations())
                         .setLastLocalActionSequence(
                                 eventCell == null
                                         ? 0
@@ -128,8 +133,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
             return;
         }
         var quote = CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).setSustainedCapacityWatts(capacityWatts);
-        Optional.ofNullable(omittedFractionsByPredecessorId.get(spec.getPredecessorEventId()))
-                .ifPresent(quote::setOmittedPredecessorFraction);
+
         sendResponse(observer, quote::build);
     }
 

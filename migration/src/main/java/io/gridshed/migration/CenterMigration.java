@@ -33,6 +33,7 @@ public final class CenterMigration implements ReleasedStateMachine {
         steps.add(new DeviceColumnStep<>(
                 SnapshotRecord::getDevicePage,
                 page -> SnapshotRecord.newBuilder().setDevicePage(page).build()));
+        steps.add(new OpenAdrEventStep());
         return steps;
     }
 

@@ -35,6 +35,7 @@ public final class ControlMigration implements ReleasedStateMachine {
     private static List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps() {
         List<MigrationStep<RegionStateMachineV4, SnapshotPart>> steps = new ArrayList<>();
         steps.add(new DeviceColumnStep<>(part -> part, page -> page));
+        steps.add(new ReplacedOptOutStep());
         return steps;
     }
 

@@ -130,7 +130,7 @@ final class EventPoller {
         EventLink link = stored.getLink();
         return stored.getOrigin().getRemoteCreatedMillis() != 0
                 && !link.getIsCancelled()
-                && isCancelledByOperator(link);
+                && dispatcher.isCancelledByOperator(stored);
     }
 
     /** {@code stored} curtails no device, so a failure does not fail the poll. The next poll asks again. */
@@ -198,7 +198,13 @@ final class EventPoller {
                 Event.class);
         boolean hasNewCreationTime = hasNewCreationTime(base, createdMillis);
         if (base.getDocument().equals(Documents.formatDocument(event)) && !hasNewCreationTime) {
-            checkOpenEndedBound(base.getLink(), event, programs);
+            if (!dispatcher.isCancelledByOperator(base)) {
+                dispatcher
+                        .findEndError(base, event, getProgram(event, programs))
+                        .ifPresent(error -> {
+                            throw new InvalidInputException(error);
+                        });
+            }
             return;
         }
         Program program = getProgram(event, programs);
@@ -235,15 +241,8 @@ final class EventPoller {
     private boolean isIdReused(OpenAdrObject stored, long createdMillis) {
         EventLink link = stored.getLink();
         return hasNewCreationTime(stored, createdMillis)
-                && (link.getIsCancelled() || (!isCancelledByOperator(link) && !events.isUnfinished(stored)));
-    }
-
-    private boolean isCancelledByOperator(EventLink link) {
-        return link.getIsCancelledByOperator()
-                || dispatcher
-                        .findActiveEvent(link)
-                        .filter(EventDispatcher::isCancelledByOperator)
-                        .isPresent();
+                && (link.getIsCancelled()
+                        || (!dispatcher.isCancelledByOperator(stored) && !events.isUnfinished(stored)));
     }
 
     private static boolean hasNewCreationTime(OpenAdrObject stored, long createdMillis) {
@@ -266,18 +265,6 @@ final class EventPoller {
         JsonNode document = programs.get(event.programId());
         checkInput(document != null, "programID=" + event.programId() + " is none of program_names=" + programNames);
         return Documents.parsePolledDocument(requireNonNull(document), Program.class);
-    }
-
-    /** Refuses the remainder of an open-ended event whose dispatch has ended. */
-    private void checkOpenEndedBound(EventLink link, Event event, Map<String, JsonNode> programs) {
-        checkInput(
-                link.getIsCancelledByOperator()
-                        || StepPlanner.findStep(link.getStepsList(), replica.getEarliestEpochMillis())
-                                .isPresent()
-                        || !new StepPlanner(event, getProgram(event, programs), settings)
-                                .isOpenEnded(link.getAnchorMillis()),
-                "The event has no end, but its dispatch ended after open_ended_duration=%s; an amendment restarts it"
-                        .formatted(settings.openEndedDuration()));
     }
 
     /** A time without a UTC offset can order revisions, but cannot stand for "now". */

@@ -8,10 +8,6 @@ import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.EventQuoter;
 import io.gridshed.center.service.TokenService;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.http.ProblemException;
-import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
@@ -23,8 +19,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,11 +26,11 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The OpenADR subsystem of one center node. Every node serves the routes; the leader applies steps and polls. */
+/** The OpenADR subsystem of one center node. Every node serves the routes; the leader polls. */
 public final class OpenAdr implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OpenAdr.class);
+    private static final String RUNS_METRIC = "gridshed.openadr.runs";
     private static final String REFUSED_EVENTS_METRIC = "gridshed.openadr.refused.events";
-    private static final Duration STEP_CHECK_INTERVAL = Duration.ofMillis(250);
 
     private final NodeContext context;
     private final OpenAdrSettings settings;
@@ -47,9 +41,6 @@ public final class OpenAdr implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final List<VtnClient> clients = new ArrayList<>();
     private final TaskRunner tasks;
-
-    /** The servers that this node has tried to poll since it became the leader. */
-    private final Set<String> polledServerNames = ConcurrentHashMap.newKeySet();
 
     private OpenAdr(
             NodeContext context,
@@ -65,7 +56,7 @@ public final class OpenAdr implements AutoCloseable {
         tasks = context.createTaskRunner();
     }
 
-    /** @param getVersions returns the result versions of a dispatch event that this node has applied, oldest first */
+    /** @param getVersions returns the result versions of an event that this node has applied, oldest first */
     public static OpenAdr startOpenAdr(
             NodeContext context,
             CenterSettings centerSettings,
@@ -98,10 +89,11 @@ public final class OpenAdr implements AutoCloseable {
         var events = new ServedEvents(replica, store, dispatcher, deliveryTimeout);
         routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports)).createRoutes());
         routes.addAll(new TokenEndpoint(context, tokens::isTokenRevokedAfterBarrier).createRoutes());
-        scheduleTask("steps", "", STEP_CHECK_INTERVAL, this::applySteps);
+
         if (settings.servers().isEmpty()) {
             // Every center exports the metrics of the alert rules.
             Gauge.builder(REFUSED_EVENTS_METRIC, () -> 0).tag("server", "").register(context.metrics());
+            context.metrics().counter(RUNS_METRIC, "task", "poll", "server", "", "result", "failure");
         }
         settings.servers().forEach(this::startClient);
     }
@@ -117,7 +109,6 @@ public final class OpenAdr implements AutoCloseable {
                 poller.pollEvents(() -> lastPollNanos.set(context.timeSource().getMonotonicNanos()));
             } finally {
                 failureCount.set(poller.getFailureCount());
-                polledServerNames.add(name);
             }
         });
         VtnClient cancelClient = createClient(server);
@@ -137,48 +128,15 @@ public final class OpenAdr implements AutoCloseable {
         return clients.getLast();
     }
 
-    /** Needs no barrier: a step that was computed from an old state is refused. */
-    private void applySteps() throws IOException {
-        if (replica.getTimeSource().isUnchecked()) {
-            // The present step is unknown, and this node reaches no region that could follow it.
-            return;
-        }
-        List<String> failures = new ArrayList<>();
-        for (OpenAdrObject event :
-                replica.readState(state -> state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT))) {
-            try {
-                dispatcher.applyCurrentStep(event);
-            } catch (ProblemException e) {
-                if (!e.getProblem().hasType(ProblemType.REFUSED)) {
-                    failures.add("eventID=" + event.getId() + ": " + e.getMessage());
-                }
-                LOG.debug("A step of eventID={} failed: {}", event.getId(), e.getMessage());
-            }
-            // The server may have deleted the event while the center had no leader.
-            String serverName = event.getOrigin().getServerName();
-            if (settings.servers().containsKey(serverName) && !polledServerNames.contains(serverName)) {
-                continue;
-            }
-            try {
-                dispatcher.scheduleNextOccurrence(event);
-            } catch (ProblemException | InvalidInputException e) {
-                failures.add("eventID=" + event.getId() + ": " + e.getMessage());
-            }
-        }
-        if (!failures.isEmpty()) {
-            throw new IOException("Cannot apply the step or schedule the next occurrence of " + failures);
-        }
-    }
-
     /** Runs {@code task} while this node leads, and logs a server's failure only when it differs from the last. */
     private void scheduleTask(String name, String serverName, Duration interval, TaskRunner.Task task) {
         Tags tags = Tags.of("task", name, "server", serverName);
-        Counter successCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "success"));
-        Counter failureCount = context.metrics().counter("gridshed.openadr.runs", tags.and("result", "failure"));
+        Counter successCount = context.metrics().counter(RUNS_METRIC, tags.and("result", "success"));
+        Counter failureCount = context.metrics().counter(RUNS_METRIC, tags.and("result", "failure"));
         var lastFailure = new AtomicReference<>("");
         TaskRunner.Task run = () -> {
             if (!replica.isLeader()) {
-                polledServerNames.clear();
+
                 return;
             }
             try {

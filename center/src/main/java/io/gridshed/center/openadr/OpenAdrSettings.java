@@ -63,16 +63,29 @@ public record OpenAdrSettings(
      *
      * @param scope the devices that the program's events may command
      * @param confirm accepts a target far above capacity, or a very long event
+     * @param levelsMw the shed of each level. If it is not empty, the payload holds levels, and its default type is {@code SIMPLE}.
      */
-    public record ProgramSettings(String payloadType, ShedSign shedSign, Scope scope, boolean confirm) {
+    public record ProgramSettings(
+            String payloadType, ShedSign shedSign, Scope scope, boolean confirm, Map<Integer, Double> levelsMw) {
         private static final String DEFAULT_PAYLOAD_TYPE = "DISPATCH_SETPOINT_RELATIVE";
+        private static final double MAX_LEVEL_MW = 1e6;
         static final ProgramSettings DEFAULT =
-                new ProgramSettings(DEFAULT_PAYLOAD_TYPE, ShedSign.POSITIVE, Scope.ALL, false);
+                new ProgramSettings(DEFAULT_PAYLOAD_TYPE, ShedSign.POSITIVE, Scope.ALL, false, Map.of());
 
         public ProgramSettings {
-            payloadType = requireNonNullElse(payloadType, DEFAULT_PAYLOAD_TYPE);
+            levelsMw = requireNonNullElse(levelsMw, Map.of());
+            levelsMw.forEach((level, megawatts) -> checkArgument(
+                    level > 0 && megawatts != null && megawatts >= 0 && megawatts <= MAX_LEVEL_MW,
+                    "levels_mw must map levels above 0 to values from 0 to 1000000, but has %s: %s",
+                    level,
+                    megawatts));
+            payloadType = requireNonNullElse(payloadType, levelsMw.isEmpty() ? DEFAULT_PAYLOAD_TYPE : "SIMPLE");
             shedSign = requireNonNullElse(shedSign, ShedSign.POSITIVE);
             scope = requireNonNullElse(scope, Scope.ALL);
+        }
+
+        boolean hasLevels() {
+            return !levelsMw.isEmpty();
         }
     }
 

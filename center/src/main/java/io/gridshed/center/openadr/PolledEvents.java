@@ -6,7 +6,6 @@ import io.gridshed.center.service.Caller;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.EventTable;
-import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -27,19 +26,17 @@ record PolledEvents(String serverName, CenterReplica replica, ObjectStore store,
         return events;
     }
 
-    /** Returns whether {@code stored} may still curtail a device, by a dispatch event or by a step that has none yet. */
+    /** Returns whether {@code stored} may still curtail a device. */
     boolean isUnfinished(OpenAdrObject stored) {
-        EventLink link = stored.getLink();
-        long nowMillis = replica.getEarliestEpochMillis();
-        return !link.getIsCancelled()
-                && (StepPlanner.findStep(link.getStepsList(), nowMillis).isPresent()
-                        || replica.readState(state -> link.getEventIdsList().stream()
-                                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
-                                .anyMatch(event -> nowMillis < EventTable.getHardEndMillis(event))));
+        return !stored.getLink().getIsCancelled()
+                && dispatcher
+                        .findEvent(stored)
+                        .filter(event -> replica.getEarliestEpochMillis() < EventTable.getHardEndMillis(event))
+                        .isPresent();
     }
 
     /**
-     * Runs {@code change} on the present state of {@code base}, again if a step came between. Does nothing if the event
+     * Runs {@code change} on the present state of {@code base}, again if a report came between. Does nothing if the event
      * has another revision by now. That fences a deposed leader, which read {@code base} before it fetched a document.
      */
     void changeEvent(OpenAdrObject base, Consumer<OpenAdrObject> change) {

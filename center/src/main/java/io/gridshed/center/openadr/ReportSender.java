@@ -21,12 +21,16 @@ final class ReportSender {
     /** The server may store a report for this long after the request has timed out at the client or a proxy. */
     private static final Duration REPOST_DELAY = Duration.ofMinutes(5);
 
+    /** A sender may start requests for this long after it has logged that it will. */
+    private static final Duration POST_WINDOW = Duration.ofMinutes(1);
+
     private final String serverName;
     private final VtnClient client;
     private final ObjectStore store;
     private final ResultReports resultReports;
     private final TimeSource timeSource;
-    private final Map<String, Long> repostMillisByReportId = new HashMap<>();
+    /** By report: a {@code post_deadline_millis} of this sender under which the server has refused every request. */
+    private final Map<String, Long> refusedDeadlinesMillis = new HashMap<>();
 
     ReportSender(
             String serverName,
@@ -73,12 +77,15 @@ final class ReportSender {
                 .values()
                 .stream()
                 .anyMatch(posted -> posted.path("reportName").asText().equals(report.getId()));
-        Optional<String> rejection = exists ? Optional.empty() : postReport(report);
-        repostMillisByReportId.remove(report.getId());
+        OpenAdrObject announced = exists ? event : announcePost(event, report.getId());
+        Optional<String> rejection = exists
+                ? Optional.empty()
+                : postReport(report, announced.getOrigin().getPostDeadlineMillis());
+        refusedDeadlinesMillis.remove(report.getId());
         rejection.ifPresent(
                 reason -> LOG.warn("server={} rejected reportName={}: {}", serverName, report.getId(), reason));
-        OpenAdrObject.Builder successor = ObjectStore.createSuccessor(event);
-        successor.getOriginBuilder().addSentReportNames(report.getId());
+        OpenAdrObject.Builder successor = ObjectStore.createSuccessor(announced);
+        successor.getOriginBuilder().addSentReportNames(report.getId()).clearPostDeadlineMillis();
         store.commitRequest(
                 ObjectStore.createCaller(event.getClientId()),
                 "send_report",
@@ -86,18 +93,39 @@ final class ReportSender {
                 operation -> operation.getOpenadrChangeBuilder().setObject(successor));
     }
 
-    private Optional<String> postReport(OpenAdrObject report) throws IOException {
-        if (timeSource.getEpochMillis() < repostMillisByReportId.getOrDefault(report.getId(), 0L)) {
+    /** Logs a deadline before a post, so that no later leader repeats a request that the server may still be storing. */
+    private OpenAdrObject announcePost(OpenAdrObject event, String reportName) throws IOException {
+        long nowMillis = timeSource.getEpochMillis();
+        long deadlineMillis = event.getOrigin().getPostDeadlineMillis();
+        boolean wasRefused = refusedDeadlinesMillis.getOrDefault(reportName, 0L) == deadlineMillis;
+        if (!wasRefused && nowMillis < deadlineMillis + REPOST_DELAY.toMillis()) {
             throw new IOException(
-                    "The server may still store reportName=%s, whose request timed out".formatted(report.getId()));
+                    "The server may still store reportName=%s, whose request got no answer".formatted(reportName));
+        }
+        if (nowMillis < deadlineMillis) {
+            return event;
+        }
+        OpenAdrObject.Builder successor = ObjectStore.createSuccessor(event);
+        successor.getOriginBuilder().setPostDeadlineMillis(nowMillis + POST_WINDOW.toMillis());
+        store.commitRequest(
+                ObjectStore.createCaller(event.getClientId()),
+                "announce_report",
+                ImmutableMap.of("report_name", reportName),
+                operation -> operation.getOpenadrChangeBuilder().setObject(successor));
+        return successor.build();
+    }
+
+    private Optional<String> postReport(OpenAdrObject report, long deadlineMillis) throws IOException {
+        refusedDeadlinesMillis.remove(report.getId());
+        if (timeSource.getEpochMillis() >= deadlineMillis) {
+            throw new IOException("The deadline for posting reportName=%s has passed".formatted(report.getId()));
         }
         try {
             return client.postReport(report.getDocument());
-        } catch (IOException e) {
-            if (!(e instanceof VtnClient.StatusException status)
-                    || status.statusCode == 502
-                    || status.statusCode == 504) {
-                repostMillisByReportId.put(report.getId(), timeSource.getEpochMillis() + REPOST_DELAY.toMillis());
+        } catch (VtnClient.StatusException e) {
+            // A proxy returns 502 or 504 although the server may have the request.
+            if (e.statusCode != 502 && e.statusCode != 504) {
+                refusedDeadlinesMillis.put(report.getId(), deadlineMillis);
             }
             throw e;
         }

@@ -17,6 +17,7 @@ import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,7 +50,9 @@ final class ServedEvents {
         return store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
                 .filter(event -> !event.hasOrigin() && isVisible(event))
                 .filter(event -> !isActiveOnly
-                        || StepPlanner.findStep(event.getLink().getStepsList(), nowMillis)
+                        || dispatcher
+                                .findEvent(event)
+                                .filter(record -> !record.getIsCancelled() && nowMillis < record.getEndMillis())
                                 .isPresent());
     }
 
@@ -90,21 +93,15 @@ final class ServedEvents {
                 isRevised.set(true);
             }
         });
-        if (result.getLink().getIsCancelledByOperator()
-                || dispatcher
-                        .findActiveEvent(result.getLink())
-                        .filter(EventDispatcher::isCancelledByOperator)
-                        // A later request that replaces the dispatch event cancels it too.
-                        .filter(active -> active.getEventId()
-                                .equals(store.getServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
-                                        .getLink()
-                                        .getActiveEventId()))
-                        .isPresent()) {
+        Optional<String> error = dispatcher.isCancelledByOperator(result)
+                ? Optional.of("eventID=" + eventId + " was cancelled by an operator")
+                : dispatcher.findEndError(result, event, program);
+        if (error.isPresent()) {
             // A refusal promises that the request has changed nothing.
             throw isRevised.get()
-                    ? ProblemType.PENDING.createException("The revision is stored, but is not in effect: eventID="
-                            + eventId + " was cancelled by an operator")
-                    : ProblemType.REFUSED.createException("eventID=" + eventId + " was cancelled by an operator");
+                    ? ProblemType.PENDING.createException(
+                            "The revision is stored, but is not in effect: " + error.get())
+                    : ProblemType.REFUSED.createException(error.get());
         }
         return result;
     }
@@ -119,7 +116,7 @@ final class ServedEvents {
         });
     }
 
-    /** Cancels an event of which a restored center has only the dispatch events, and stores its tombstone. */
+    /** Cancels an event whose OpenADR object a restored center lacks, and stores its tombstone. */
     private void cancelRecoveredEvent(String principal, String eventId) {
         if (!DERIVED_ID.matcher(eventId).matches()
                 || replica.readCurrentState(
@@ -137,22 +134,23 @@ final class ServedEvents {
         }
     }
 
-    /** Returns the regions that have yet to confirm the newest state of a dispatch event of {@code event}. */
+    /** Returns the regions that have yet to confirm the newest state of {@code event}. */
     Set<String> findPendingRegions(OpenAdrObject event) {
         return replica.readState(state -> findPendingRegions(state, event));
     }
 
-    /** Returns the regions in which the active dispatch event of {@code event} runs. */
+    /** Returns the regions in which {@code event} runs. */
     Set<String> findRegions(OpenAdrObject event) {
         return new TreeSet<>(dispatcher
-                .findActiveEvent(event.getLink())
+                .findEvent(event)
                 .filter(active -> !active.getIsCancelled())
-                .map(active -> Maps.filterValues(active.getSharesMap(), share -> !EventTable.isClosed(share))
+                .map(active -> Maps.filterValues(
+                                active.getSharesMap(), share -> !EventTable.isClosed(share) && !share.getIsOutOfScope())
                         .keySet())
                 .orElse(Set.of()));
     }
 
-    /** Runs {@code change} on the stored event, again if a step or another request came between, and awaits delivery. */
+    /** Runs {@code change} on the stored event, again if another request came between, and awaits delivery. */
     private OpenAdrObject changeEvent(String eventId, Consumer<OpenAdrObject> change) {
         for (int attemptNumber = 1; ; attemptNumber++) {
             OpenAdrObject base = store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
@@ -191,10 +189,9 @@ final class ServedEvents {
         return !event.getIsDeleted() || !findPendingRegions(event).isEmpty();
     }
 
-    /** Clients take 404 for a cancel in effect, which is untrue while a dispatch event of that name runs on. */
+    /** Clients take 404 for a cancel in effect, which is untrue while an event of that name runs on. */
     private ProblemException createAbsenceProblem(String eventId) {
-        return dispatcher
-                .findActiveEvent(dispatcher.recoverLink(eventId))
+        return replica.readState(state -> state.getEvents().findEvent(eventId))
                 .filter(event -> !event.getIsCancelled()
                         && replica.getEarliestEpochMillis() < EventTable.getHardEndMillis(event))
                 .map(event -> ProblemType.REFUSED.createException(
@@ -209,22 +206,16 @@ final class ServedEvents {
         return Documents.parseDocument(Documents.readStoredDocument(program), Program.class);
     }
 
-    /** A region that an extension reached too late is pending until it has the dispatch event for the rest. */
-    private Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
+    private static Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {
         EventLink link = state.getOpenAdr()
                 .findObject(OpenAdrObject.Type.TYPE_EVENT, event.getId())
                 .orElse(event)
                 .getLink();
-        Set<String> regions = link.getEventIdsList().stream()
+        return link.getEventIdsList().stream()
                 .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
                 .flatMap(record -> record.getSharesMap().entrySet().stream())
                 .filter(share -> EventTable.isUndelivered(share.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toCollection(TreeSet::new));
-        state.getEvents()
-                .findEvent(link.getActiveEventId())
-                .ifPresent(active -> regions.addAll(
-                        EventDispatcher.findLapsedRegions(link, active, replica.getEarliestEpochMillis())));
-        return regions;
     }
 }

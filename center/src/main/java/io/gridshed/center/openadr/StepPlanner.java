@@ -14,7 +14,10 @@ import io.gridshed.center.openadr.Messages.ValuesMap;
 import io.gridshed.center.openadr.OpenAdrSettings.ProgramSettings;
 import io.gridshed.center.openadr.OpenAdrSettings.ShedSign;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.core.center.proto.TargetStep;
+import io.gridshed.core.center.EventSchedules;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.server.registry.RegionViews;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +25,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Turns the intervals of an event into steps of a target. A contiguous run of steps is an occurrence. */
+/** Turns the intervals of an event into steps. They depend only on the document, the settings and the anchor times. */
 final class StepPlanner {
-    /** Seven days in steps of five minutes. */
-    static final int MAX_STEP_COUNT = 2016;
 
     /** The lowest target of a dispatch event. */
     private static final long MIN_WATTS = 1000;
@@ -63,10 +64,12 @@ final class StepPlanner {
                 .flatMap(descriptor -> Stream.ofNullable(descriptor.units()))
                 .findFirst()
                 .orElse(UNITS);
-        checkInput(units.equals(UNITS), "units='%s' of payloadType=%s must be %s".formatted(units, payloadType, UNITS));
+        checkInput(
+                units.equals(UNITS) || this.settings.hasLevels(),
+                "units='%s' of payloadType=%s must be %s".formatted(units, payloadType, UNITS));
     }
 
-    /** Returns whether any interval has a payload. An amendment without one ends the event. */
+    /** Returns whether any interval has a payload. An amendment without one stops the shed. */
     boolean hasPayload() {
         return intervals.stream().anyMatch(interval -> !interval.payloads().isEmpty());
     }
@@ -83,21 +86,15 @@ final class StepPlanner {
     }
 
     /** Returns the start of the first interval, whatever its value. The event must have a payload. */
-    long getStartMillis(long anchorMillis) {
+    private long getStartMillis(long anchorMillis) {
         return isAnchored()
                 ? anchorMillis
                 : Times.parseTime("start", getFirstStart()).toEpochMilli();
     }
 
-    /** Returns the end of the event's period, or 0 if it has no interval. */
-    long getPeriodEndMillis(long anchorMillis) {
-        List<TargetStep> cycle = planIntervals(anchorMillis);
-        return cycle.isEmpty() ? 0 : computeRequestedEndMillis(cycle);
-    }
-
     /** Returns whether the event asks for a shed that never ends. */
     boolean isOpenEnded(long anchorMillis) {
-        List<TargetStep> cycle = planIntervals(anchorMillis);
+        List<EventStep> cycle = planIntervals(anchorMillis);
         return !cycle.isEmpty()
                 && isInfinite(cycle, computeRequestedEndMillis(cycle))
                 && (isInfinite(cycle, cycle.getLast().getEndMillis())
@@ -106,69 +103,61 @@ final class StepPlanner {
     }
 
     /**
-     * Returns the steps that shed.
+     * Returns contiguous steps over the whole period, or none if it is empty.
      *
      * @param anchorMillis the time for which "now" stands
      * @param dispatchMillis the earliest time from which {@code open_ended_duration} counts
      */
-    List<TargetStep> planSteps(long anchorMillis, long dispatchMillis) {
-        List<TargetStep> cycle = planIntervals(anchorMillis);
-        if (cycle.stream().allMatch(step -> step.getWatts() == 0)) {
+    List<EventStep> planSteps(long anchorMillis, long dispatchMillis) {
+        List<EventStep> cycle = planIntervals(anchorMillis);
+        if (cycle.isEmpty()) {
             return List.of();
         }
         long startMillis = cycle.getFirst().getStartMillis();
         long cycleMillis = cycle.getLast().getEndMillis() - startMillis;
         long endMillis = Math.min(computeRequestedEndMillis(cycle), startMillis + INFINITE_MILLIS);
+        if (cycle.stream().allMatch(step -> step.getWatts() == 0)) {
+            return List.of(EventSteps.createStep(startMillis, endMillis, 0));
+        }
         long skippedCycleCount = 0;
         if (isOpenEnded(anchorMillis)) {
             endMillis = computeBoundedEndMillis(cycle, dispatchMillis);
             skippedCycleCount = Math.max(0, dispatchMillis - startMillis) / cycleMillis;
         }
-        List<TargetStep> steps = new ArrayList<>();
+        List<EventStep> steps = new ArrayList<>();
         for (int index = 0; ; index++) {
             long offsetMillis = (skippedCycleCount + index / cycle.size()) * cycleMillis;
-            TargetStep step = cycle.get(index % cycle.size());
+            EventStep step = cycle.get(index % cycle.size());
             if (step.getStartMillis() + offsetMillis >= endMillis) {
-                return steps;
+                return EventSchedules.fillGaps(steps);
             }
             checkStepCount(index + 1);
-            if (step.getWatts() > 0) {
-                steps.add(createStep(
-                        step.getStartMillis() + offsetMillis,
-                        Math.min(endMillis, step.getEndMillis() + offsetMillis),
-                        Math.max(MIN_WATTS, step.getWatts())));
-            }
+            steps.add(EventSteps.createStep(
+                    step.getStartMillis() + offsetMillis,
+                    Math.min(endMillis, step.getEndMillis() + offsetMillis),
+                    step.getWatts() == 0 ? 0 : Math.max(MIN_WATTS, step.getWatts())));
         }
     }
 
-    /** Returns the step in force at {@code timeMillis} or, before the start, the first. */
-    static Optional<TargetStep> findStep(List<TargetStep> steps, long timeMillis) {
-        return steps.stream().filter(step -> timeMillis < step.getEndMillis()).findFirst();
+    /** Returns whether the event asks for a shed after {@code timeMillis}, whatever {@code open_ended_duration} is. */
+    boolean shedsAfter(long anchorMillis, long timeMillis) {
+        return isOpenEnded(anchorMillis)
+                || EventSteps.findShedStep(planSteps(anchorMillis, timeMillis), timeMillis)
+                        .isPresent();
     }
 
-    /** Returns the end of the occurrence that contains {@code step}. */
-    static long findOccurrenceEndMillis(List<TargetStep> steps, TargetStep step) {
-        long endMillis = step.getEndMillis();
-        for (TargetStep next : steps) {
-            if (next.getStartMillis() == endMillis) {
-                endMillis = next.getEndMillis();
-            }
-        }
-        return endMillis;
-    }
-
-    private long computeRequestedEndMillis(List<TargetStep> cycle) {
+    private long computeRequestedEndMillis(List<EventStep> cycle) {
         return Times.findPositiveDuration(event.duration())
                 .map(duration -> Times.addDuration(cycle.getFirst().getStartMillis(), duration))
                 .orElse(cycle.getLast().getEndMillis());
     }
 
     /** Returns the end of an open-ended shed. A recurring one is refused, since a bound would drop its occurrences. */
-    private long computeBoundedEndMillis(List<TargetStep> cycle, long dispatchMillis) {
-        List<TargetStep> shedSteps =
+    private long computeBoundedEndMillis(List<EventStep> cycle, long dispatchMillis) {
+        List<EventStep> shedSteps =
                 cycle.stream().filter(step -> step.getWatts() > 0).toList();
         long endMillis = Math.max(dispatchMillis, shedSteps.getFirst().getStartMillis()) + openEndedMillis;
-        TargetStep last = cycle.getLast();
+        EventStep last = cycle.getLast();
         if (isInfinite(cycle, last.getEndMillis())) {
             return last.getStartMillis() < endMillis ? endMillis : last.getStartMillis() + openEndedMillis;
         }
@@ -182,13 +171,13 @@ final class StepPlanner {
         return endMillis;
     }
 
-    private static boolean isInfinite(List<TargetStep> cycle, long endMillis) {
+    private static boolean isInfinite(List<EventStep> cycle, long endMillis) {
         return endMillis - cycle.getFirst().getStartMillis() > INFINITE_MILLIS;
     }
 
     /** Returns one step per value, up to the first that never ends. Several values divide their interval evenly. */
-    private List<TargetStep> planIntervals(long anchorMillis) {
-        List<TargetStep> steps = new ArrayList<>();
+    private List<EventStep> planIntervals(long anchorMillis) {
+        List<EventStep> steps = new ArrayList<>();
         if (!hasPayload()) {
             return List.of();
         }
@@ -209,7 +198,7 @@ final class StepPlanner {
             checkStepCount(steps.size() + values.size());
             long lengthMillis = previousEndMillis - startMillis;
             for (int index = 0; index < values.size(); index++) {
-                steps.add(createStep(
+                steps.add(EventSteps.createStep(
                         startMillis + Math.round((double) lengthMillis * index / values.size()),
                         startMillis + Math.round((double) lengthMillis * (index + 1) / values.size()),
                         toWatts(interval, values.get(index))));
@@ -257,6 +246,20 @@ final class StepPlanner {
     }
 
     private long toWatts(Interval interval, JsonNode value) {
+        if (settings.hasLevels()) {
+            Double megawatts = value.canConvertToExactIntegral() && value.canConvertToInt()
+                    ? settings.levelsMw()
+                            .getOrDefault(value.intValue(), value.intValue() == 0 ? Double.valueOf(0) : null)
+                    : null;
+            checkInput(
+                    megawatts != null,
+                    "The interval with id=%d has the value %s, but this program's levels are 0 and %s"
+                            .formatted(
+                                    interval.id(),
+                                    InvalidInputException.truncateValue(value.toString()),
+                                    settings.levelsMw().keySet()));
+            return RegionViews.toWatts(requireNonNull(megawatts));
+        }
         boolean isPositive = settings.shedSign() == ShedSign.POSITIVE;
         double kilowatts = isPositive ? value.doubleValue() : -value.doubleValue();
         checkInput(
@@ -269,15 +272,9 @@ final class StepPlanner {
         return Math.round(kilowatts * 1000);
     }
 
-    private static TargetStep createStep(long startMillis, long endMillis, long watts) {
-        return TargetStep.newBuilder()
-                .setStartMillis(startMillis)
-                .setEndMillis(endMillis)
-                .setWatts(watts)
-                .build();
-    }
-
     private static void checkStepCount(int stepCount) {
-        checkInput(stepCount <= MAX_STEP_COUNT, "An event may have at most " + MAX_STEP_COUNT + " steps");
+        checkInput(
+                stepCount <= EventSteps.MAX_STEP_COUNT,
+                "An event may have at most " + EventSteps.MAX_STEP_COUNT + " steps");
     }
 }

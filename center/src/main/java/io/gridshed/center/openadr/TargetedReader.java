@@ -109,6 +109,9 @@ final class TargetedReader {
             return;
         }
         if (grantFailure == null && !areGrantsConfirmed) {
+            if (grants.isForbidden()) {
+                client.renewAccessToken();
+            }
             try {
                 areGrantsConfirmed = Grants.fetchGrants(client, grants).equals(grants);
                 if (!areGrantsConfirmed) {

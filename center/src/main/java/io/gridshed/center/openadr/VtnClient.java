@@ -31,9 +31,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls one outside OpenADR server (VTN). Every failure is an {@link IOException}. Not thread-safe. */
 final class VtnClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VtnClient.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_RESPONSE_BYTES = 32 << 20;
     private static final long MAX_LIST_LENGTH = 64 << 20;
@@ -161,6 +164,15 @@ final class VtnClient implements AutoCloseable {
 
     private URI createUrl(String path) {
         return URI.create(CharMatcher.is('/').trimTrailingFrom(settings.url().toString()) + path);
+    }
+
+    /** Obtains a token with the scopes that were granted since the last one. The last one stays if the server issues none. */
+    void renewAccessToken() {
+        try {
+            accessToken = fetchAccessToken();
+        } catch (IOException e) {
+            LOG.info("Cannot renew the access token for url={}: {}", settings.url(), e.getMessage());
+        }
     }
 
     /** Keeps an access token until the server refuses it. */

@@ -8,6 +8,7 @@ import io.gridshed.core.center.EventReconciliation;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.EventsFinished;
 import io.gridshed.core.center.proto.MergeLocalAction;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.Rollback;
@@ -21,6 +22,7 @@ import io.gridshed.server.region.proto.RegionStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,11 @@ final class CellSupervisor {
     /** Leaves room for the other fields of the entry. */
     private static final int MAX_WHOLE_RECORD_BYTES = ReplicatedLog.MAX_ENTRY_BYTES / 2;
 
+    /** Bounds the size of one log entry. */
+    private static final int MAX_FINISHED_EVENT_COUNT = 1000;
+
+    private record KnownState(CellRecord cell, List<String> unfinishedEventIds) {}
+
     private final CenterReplica replica;
     private final RegionLink link;
     private boolean wasReachable;
@@ -52,7 +59,10 @@ final class CellSupervisor {
     }
 
     void inspectCell() {
-        CellRecord cellBeforeCall = getCell();
+        KnownState known = replica.readState(state -> new KnownState(
+                state.getCells().getCell(link.getRegion()),
+                state.getEvents().listUnfinishedEventIds(link.getRegion())));
+        CellRecord cellBeforeCall = known.cell();
         RegionStatus status = fetchStatus();
         if (replica.isLeader()) {
             detectRollback(cellBeforeCall, status);
@@ -67,6 +77,39 @@ final class CellSupervisor {
                 mergeLocalActions(link.getCallTimeout());
             }
             correctEvents(status);
+            confirmEvents(status);
+            if (cellBeforeCall.getCellId().equals(cell.getCellId())
+                    && cell.getRollback() == Rollback.ROLLBACK_NONE
+                    && !status.getIsRebuilding()) {
+                recordFinishes(known.unfinishedEventIds(), status);
+            }
+        }
+    }
+
+    /** The barrier keeps a deposed leader from confirming an event that its successor has cancelled. */
+    private void confirmEvents(RegionStatus status) {
+        if (status.getUnconfirmedEventIdsCount() > 0) {
+            for (EventSpec spec : replica.readCurrentState(state -> EventReconciliation.listConfirmations(
+                    state, link.getRegion(), status.getUnconfirmedEventIdsList(), status.getRegionTimeMillis()))) {
+                RejectedChangeException.checkAccepted(
+                        link.getRegion(),
+                        link.deliverEvent(spec, link.getCallTimeout()).getResult());
+            }
+        }
+    }
+
+    /** @param unfinishedIds the events that the cell had confirmed before the call that returned {@code status} */
+    private void recordFinishes(List<String> unfinishedIds, RegionStatus status) {
+        Set<String> listedIds = Set.copyOf(status.getUnfinishedEventIdsList());
+        List<String> finishedIds = unfinishedIds.stream()
+                .filter(eventId -> !listedIds.contains(eventId))
+                .limit(MAX_FINISHED_EVENT_COUNT)
+                .toList();
+        if (!finishedIds.isEmpty()) {
+            replica.appendEntry(CenterEntry.newBuilder()
+                    .setEventsFinished(EventsFinished.newBuilder()
+                            .setCell(identifyCell(status.getCellId()))
+                            .addAllEventIds(finishedIds)));
         }
     }
 

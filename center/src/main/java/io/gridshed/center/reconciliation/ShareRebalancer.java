@@ -79,7 +79,8 @@ final class ShareRebalancer {
             boolean isAdjustable = status.hasLastRound()
                     && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING
                     && !EventTable.isUndelivered(share)
-                    && !EventTable.isClosed(share);
+                    && !EventTable.isClosed(share)
+                    && !share.getIsOutOfScope();
             RoundMeasurement measurement = status.getLastRound().getMeasurement();
             loads.put(
                     region,

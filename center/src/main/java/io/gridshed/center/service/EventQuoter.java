@@ -15,10 +15,13 @@ import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.EventGuards;
+import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.GuardLimits;
@@ -33,6 +36,7 @@ import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.registry.RegionViews;
+import io.gridshed.server.registry.StepViews;
 import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,36 +80,64 @@ public final class EventQuoter {
 
     /** Sets {@code operation} to the creation of the event or, if its scope or times are wrong, to a refusal. */
     public void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
-        var _ = prepareCreation(request, /* predecessorEventId= */ "", operation);
-    }
-
-    /** Also returns each region's quote, which says what it omits of the devices of {@code predecessorEventId}. */
-    public Map<String, CapacityQuote> prepareCreation(
-            EventRequest request, String predecessorEventId, OperatorRequest.Builder operation) {
         boolean wasClockUnchecked = replica.getTimeSource().isUnchecked();
-        Map<String, CapacityQuote> quotes = quoteCreation(request, predecessorEventId, operation);
-        if (!wasClockUnchecked || quotes.isEmpty()) {
-            return quotes;
+        quoteCreation(request, operation);
+        Set<String> quotedRegions =
+                operation.getCreateEvent().getCapacityWattsMap().keySet();
+        if (wasClockUnchecked && !quotedRegions.isEmpty()) {
+            // A region that has quoted is reachable, so its status checks the clock that dates the event.
+            var _ = links.getLink(quotedRegions.iterator().next()).fetchStatus();
+            quoteCreation(request, operation.clearCreateEvent());
         }
-        // A region that has quoted is reachable, so its status checks the clock that dates the event.
-        var _ = links.getLink(quotes.keySet().iterator().next()).fetchStatus();
-        return quoteCreation(request, predecessorEventId, operation.clearCreateEvent());
     }
 
-    private Map<String, CapacityQuote> quoteCreation(
-            EventRequest request, String predecessorEventId, OperatorRequest.Builder operation) {
+    /** Adds the quotes for {@code scope} to the amend in {@code operation}, unless the event has that scope. A wrong scope makes it a refusal. */
+    public void prepareScopeChange(EventRecord current, Scope scope, OperatorRequest.Builder operation) {
+        EventRecord.Builder draft = setScope(current.toBuilder(), scope);
+        if (draft.build().equals(current)) {
+            return;
+        }
+        AmendEvent amend = operation.getAmendEvent();
+        long nowMillis = replica.getEpochMillis();
+        draft.setStartMillis(Math.max(nowMillis, draft.getStartMillis()))
+                .setEndMillis(Math.max(
+                        draft.getStartMillis() + 1, amend.hasEndMillis() ? amend.getEndMillis() : draft.getEndMillis()))
+                .setPriority(amend.hasPriority() ? amend.getPriority() : draft.getPriority())
+                .clearLeftOutRegions()
+                .clearAmendedValues();
+        if (amend.getReplacesAllSteps()) {
+            EventSchedules.setSteps(draft, amend.getStepsList(), /* hasBegun= */ false, nowMillis);
+        }
+        quoteDraft(draft.build(), null, operation).ifPresent(quote -> {
+            quote.getEventBuilder().clearSteps();
+            operation.getAmendEventBuilder().setScopeQuote(quote);
+        });
+    }
+
+    private void quoteCreation(EventRequest request, OperatorRequest.Builder operation) {
         EventRecord draft = createDraft(request, operation.getRequestId());
-        ScopeResolution scope = resolveScope(draft);
-        Optional<String> error = scope.error().or(() -> EventTable.findTimeError(draft, replica.getEpochMillis()));
+        Optional<String> error = EventTable.findTimeError(draft, replica.getEpochMillis());
         if (error.isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
-            return Map.of();
+        } else if (!refuseUnconfirmedStart(findRequestedStart(request), request.confirm(), operation)) {
+            quoteDraft(draft, request.expectedRegions(), operation)
+                    .map(creation -> Boolean.TRUE.equals(request.confirm())
+                            ? creation
+                            : creation.setGuardLimits(getGuardLimits()))
+                    .ifPresent(operation::setCreateEvent);
         }
-        if (refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
-            return Map.of();
+    }
+
+    /** Returns {@code draft} with the quotes of the regions in its scope, or makes {@code operation} a refusal. */
+    private Optional<CreateEvent.Builder> quoteDraft(
+            EventRecord draft, @Nullable List<String> expectedRegions, OperatorRequest.Builder operation) {
+        ScopeResolution scope = resolveScope(draft);
+        if (scope.error().isPresent()) {
+            operation.setRefusal(RequestRunner.createRefusal(
+                    Refusal.Reason.REASON_CONFLICT, scope.error().get()));
+            return Optional.empty();
         }
-        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, predecessorEventId, scope.regions());
-        List<String> expectedRegions = request.expectedRegions();
+        RegionLinks.Answers<CapacityQuote> quotes = fetchQuotes(draft, scope.regions());
         // Overload never causes a refusal, which would be final for the key.
         boolean requiresEveryRegion =
                 quotes.byRegion().isEmpty() || draft.getNamedRegionsCount() > 0 || hasLabels(draft.getScope());
@@ -121,18 +153,21 @@ public final class EventQuoter {
                     Refusal.Reason.REASON_CONFLICT,
                     "The event would run in regions=%s, not in expected_regions=%s."
                             .formatted(new TreeSet<>(quotes.byRegion().keySet()), expectedRegions)));
-            return Map.of();
+            return Optional.empty();
         }
-        CreateEvent.Builder creation = operation
-                .getCreateEventBuilder()
+        return Optional.of(CreateEvent.newBuilder()
                 .setEvent(addQuotes(draft, quotes))
                 .putAllCapacityWatts(Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts))
                 .addAllUnreachableRegions(quotes.unreachableRegions())
-                .setRequiresEveryRegion(hasLabels(draft.getScope()));
-        if (!Boolean.TRUE.equals(request.confirm())) {
-            creation.setGuardLimits(getGuardLimits());
-        }
-        return quotes.byRegion();
+                .setRequiresEveryRegion(hasLabels(draft.getScope())));
+    }
+
+    /** Returns when {@code request} asks for the first shed, or null for now. */
+    private static @Nullable Instant findRequestedStart(EventRequest request) {
+        List<TargetStep> steps = request.steps();
+        return steps == null
+                ? request.start()
+                : Iterables.find(steps, step -> step.targetMw() > 0).start();
     }
 
     EventPreview previewEvent(EventRequest request) {
@@ -171,7 +206,7 @@ public final class EventQuoter {
                 regions,
                 quotes.unreachableRegions(),
                 Stream.concat(
-                                findStartWarning(request.start()).stream(),
+                                findStartWarning(findRequestedStart(request)).stream(),
                                 EventGuards.findWarnings(quoted, getGuardLimits()).stream())
                         .toList());
     }
@@ -181,8 +216,9 @@ public final class EventQuoter {
             @Nullable Instant start, @Nullable Boolean confirm, OperatorRequest.Builder operation) {
         findStartWarning(start)
                 .filter(_ -> !Boolean.TRUE.equals(confirm))
-                .ifPresent(warning -> operation.setRefusal(
-                        EventGuards.requireConfirmation(List.of(warning)).getRefusal()));
+                .ifPresent(warning ->
+                        operation.setRefusal(EventGuards.requireConfirmation(List.of(warning), getGuardLimits())
+                                .getRefusal()));
         return operation.hasRefusal();
     }
 
@@ -233,21 +269,38 @@ public final class EventQuoter {
      * A start in the past becomes now, so that no result is computed for a time before the request. The duration counts
      * from the requested start, so that a mistaken date is refused instead of dispatched at once.
      */
-    public EventRecord createDraft(EventRequest request, String requestId) {
-        long startMillis = Math.max(replica.getEpochMillis(), RegionViews.toEpochMillis(request.start()));
-        Instant end = request.end();
-        long requestedStartMillis = request.start() == null ? startMillis : RegionViews.toEpochMillis(request.start());
-        long endMillis =
-                end == null ? requestedStartMillis + requireNonNull(request.durationS()) * 1000 : end.toEpochMilli();
-        Long restoreWindowS = request.restoreWindowS();
-        long defaultWindowMillis = Math.clamp(
-                (endMillis - startMillis) / 10,
-                0,
-                settings.maxDefaultRestoreWindow().toMillis());
-        Scope scope = requireNonNullElse(request.scope(), Scope.ALL);
-        return EventRecord.newBuilder()
+    private EventRecord createDraft(EventRequest request, String requestId) {
+        long nowMillis = replica.getEpochMillis();
+        List<TargetStep> steps = request.steps();
+        Instant start = steps == null
+                ? requireNonNullElse(request.start(), Instant.ofEpochMilli(nowMillis))
+                : steps.getFirst().start();
+        Instant end = Optional.ofNullable(request.end())
+                .or(() -> Optional.ofNullable(request.durationS()).map(start::plusSeconds))
+                .or(() -> TargetStep.findEnd(steps))
+                .orElseThrow();
+        EventRecord.Builder draft = setScope(EventRecord.newBuilder(), requireNonNullElse(request.scope(), Scope.ALL))
                 .setEventId(requireNonNullElse(request.eventId(), RegionViews.deriveId("e-", requestId)))
                 .setName(Strings.nullToEmpty(request.name()))
+                .setStartMillis(Math.max(nowMillis, start.toEpochMilli()))
+                .setEndMillis(end.toEpochMilli())
+                .setRampInMillis(requireNonNullElse(request.rampInS(), 0L) * 1000)
+                .setPriority(requireNonNullElse(request.priority(), EventRequest.DEFAULT_PRIORITY));
+        if (steps == null) {
+            draft.setTargetWatts(RegionViews.toWatts(requireNonNull(request.targetMw())));
+        } else {
+            EventSchedules.setSteps(draft, StepViews.parseSteps(steps), /* hasBegun= */ false, nowMillis);
+        }
+        Long restoreWindowS = request.restoreWindowS();
+        long defaultWindowMillis = Math.min(
+                EventSchedules.computeLongestShedMillis(draft) / 10,
+                settings.maxDefaultRestoreWindow().toMillis());
+        return draft.setRestoreWindowMillis(restoreWindowS == null ? defaultWindowMillis : restoreWindowS * 1000)
+                .build();
+    }
+
+    private static EventRecord.Builder setScope(EventRecord.Builder event, Scope scope) {
+        return event.clearNamedRegions()
                 .addAllNamedRegions(requireNonNullElse(scope.regions(), List.of()))
                 .setScope(EventScope.newBuilder()
                         .addAllSubstations(requireNonNullElse(scope.substations(), List.of()))
@@ -255,14 +308,7 @@ public final class EventQuoter {
                         .addAllDeviceTypes(requireNonNullElse(scope.deviceTypes(), List.<DeviceType>of()).stream()
                                 .map(DeviceType::ordinal)
                                 .distinct()
-                                .toList()))
-                .setTargetWatts(RegionViews.toWatts(request.targetMw()))
-                .setStartMillis(startMillis)
-                .setEndMillis(endMillis)
-                .setRestoreWindowMillis(restoreWindowS == null ? defaultWindowMillis : restoreWindowS * 1000)
-                .setRampInMillis(requireNonNullElse(request.rampInS(), 0L) * 1000)
-                .setPriority(requireNonNullElse(request.priority(), EventRequest.DEFAULT_PRIORITY))
-                .build();
+                                .toList()));
     }
 
     private static boolean hasLabels(EventScope scope) {
@@ -299,17 +345,13 @@ public final class EventQuoter {
     }
 
     /** Gives an overloaded region a second timeout. */
-    private RegionLinks.Answers<CapacityQuote> fetchQuotes(
-            EventRecord draft, String predecessorEventId, Set<String> regions) {
+    private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
         EventSpec spec = EventTable.createSpec(
-                        draft,
-                        Share.newBuilder()
-                                .setRevision(1)
-                                .setWatts(draft.getTargetWatts())
-                                .build())
-                .toBuilder()
-                .setPredecessorEventId(predecessorEventId)
-                .build();
+                draft,
+                Share.newBuilder()
+                        .setRevision(1)
+                        .setWatts(draft.getTargetWatts())
+                        .build());
         return links.callRegions(
                 regions,
                 link -> link.fetchQuote(spec)

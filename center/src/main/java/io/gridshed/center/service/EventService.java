@@ -18,6 +18,8 @@ import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
@@ -27,6 +29,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.server.region.proto.RoundDevices;
 import io.gridshed.server.registry.RegionViews;
+import io.gridshed.server.registry.StepViews;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -78,7 +81,12 @@ public final class EventService {
         AmendEvent.Builder amendment = AmendEvent.newBuilder().setEventId(eventId);
         Optional.ofNullable(request.targetMw()).map(RegionViews::toWatts).ifPresent(amendment::setTargetWatts);
         Optional.ofNullable(request.start()).map(Instant::toEpochMilli).ifPresent(amendment::setStartMillis);
-        Optional.ofNullable(request.end()).map(Instant::toEpochMilli).ifPresent(amendment::setEndMillis);
+        Optional.ofNullable(request.steps()).map(StepViews::parseSteps).ifPresent(amendment::addAllSteps);
+        Optional.ofNullable(request.priority()).ifPresent(amendment::setPriority);
+        Optional.ofNullable(request.end())
+                .or(() -> TargetStep.findEnd(request.steps()))
+                .map(Instant::toEpochMilli)
+                .ifPresent(amendment::setEndMillis);
         Optional.ofNullable(request.restoreWindowS())
                 .ifPresent(seconds -> amendment.setRestoreWindowMillis(seconds * 1000));
         Optional.ofNullable(request.commandLimitPercent()).ifPresent(amendment::setCommandLimitPercent);
@@ -93,6 +101,11 @@ public final class EventService {
                             .isPresent();
             if (isStartUnchanged || !quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
                 operation.setAmendEvent(amendment);
+                Scope scope = request.scope();
+                if (scope != null) {
+                    replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                            .ifPresent(event -> quoter.prepareScopeChange(event, scope, operation));
+                }
             }
         }));
     }
@@ -133,7 +146,7 @@ public final class EventService {
                 .max()
                 .orElse(0);
         return EventViews.describeStatus(
-                event, regions, answers.unreachableRegions(), ageMillis, replica.getEpochMillis());
+                event, regions, answers.unreachableRegions(), ageMillis, replica.getEarliestEpochMillis());
     }
 
     /** Returns about how many rounds {@link #getEventStatus} lists for all regions, without asking them. */
@@ -160,7 +173,7 @@ public final class EventService {
                 events.reversed().stream().filter(event -> event.getEventNumber() < beforeNumber),
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
-                event -> EventViews.summarizeEvent(event, replica.getEpochMillis()));
+                event -> EventViews.summarizeEvent(event, replica.getEarliestEpochMillis()));
     }
 
     /** Writes the devices that one round added and released, as CSV. */
@@ -190,8 +203,9 @@ public final class EventService {
     private OperationResponse markStoppedEvent(OperationResponse response) {
         return Optional.ofNullable(response.event())
                 .flatMap(event -> replica.readState(state -> state.getEvents().findEvent(event.eventId())))
-                .map(event -> EventViews.getState(event, replica.getEpochMillis()))
-                .filter(state -> state != EventState.SCHEDULED && state != EventState.ACTIVE)
+                .map(event -> EventViews.getState(event, replica.getEarliestEpochMillis()))
+                .filter(state ->
+                        state != EventState.SCHEDULED && state != EventState.ACTIVE && state != EventState.PAUSED)
                 .map(response::withStoppedEvent)
                 .orElse(response);
     }

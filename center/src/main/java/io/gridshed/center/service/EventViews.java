@@ -7,12 +7,16 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.RegionEventStatus;
+import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.registry.RegionViews;
+import io.gridshed.server.registry.StepViews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -27,24 +31,37 @@ final class EventViews {
     private EventViews() {}
 
     static EventSummary summarizeEvent(EventRecord event, long nowMillis) {
+        EventState state = getState(event, nowMillis);
+        long targetWatts = state == EventState.ACTIVE || state == EventState.PAUSED
+                ? getStepWatts(event, nowMillis)
+                : event.getTargetWatts();
+        double fraction = (double) targetWatts / Math.max(1, event.getTargetWatts());
         return new EventSummary(
                 event.getEventId(),
                 Strings.emptyToNull(event.getName()),
-                getState(event, nowMillis),
+                state,
                 event.getRevision(),
                 RegionViews.describeScope(event.getNamedRegionsList(), event.getScope()),
-                RegionViews.toMegawatts(event.getTargetWatts()),
+                RegionViews.toMegawatts(targetWatts),
                 Instant.ofEpochMilli(event.getStartMillis()),
                 Instant.ofEpochMilli(event.getEndMillis()),
                 Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
                 event.getRestoreWindowMillis() / 1000,
                 event.getRampInMillis() / 1000,
                 event.getPriority(),
-                new TreeMap<>(
-                        Maps.transformValues(event.getSharesMap(), share -> RegionViews.toMegawatts(share.getWatts()))),
+                new TreeMap<>(Maps.transformValues(
+                        event.getSharesMap(), share -> RegionViews.toMegawatts(fraction * share.getWatts()))),
                 event.getLeftOutRegionsList(),
                 List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
-                        .keySet())));
+                        .keySet())),
+                StepViews.describeSteps(event.getStepsList(), EventStep::getWatts));
+    }
+
+    private static long getStepWatts(EventRecord event, long nowMillis) {
+        return EventSteps.findShedStep(EventSchedules.listSteps(event), nowMillis)
+                .filter(step -> step.getStartMillis() <= nowMillis)
+                .map(EventStep::getWatts)
+                .orElse(0L);
     }
 
     static EventStatus describeStatus(
@@ -120,9 +137,12 @@ final class EventViews {
                                 && share.getCancelHardEndMillis() != 0
                                 && share.getCancelHardEndMillis() < hardEndMillis)
                 || EventTable.isCancelledInEveryRegion(event);
-        return isCancelled
+        EventState state = isCancelled
                 ? EventState.CANCELLED
                 : EventState.computeState(nowMillis, event.getStartMillis(), event.getEndMillis(), hardEndMillis);
+        return state == EventState.ACTIVE && event.getStepsCount() > 0 && getStepWatts(event, nowMillis) == 0
+                ? EventState.PAUSED
+                : state;
     }
 
     /** Returns null if no region has a value. */

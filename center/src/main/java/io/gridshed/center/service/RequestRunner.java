@@ -143,7 +143,8 @@ public final class RequestRunner {
                         : "Not yet in effect in regions=" + pendingRegions
                                 + ". Delivery continues; repeat the request to check.",
                 decision.getEventsCount() == 1
-                        ? EventViews.summarizeEvent(readDeliveredEvent(decision.getEvents(0)), replica.getEpochMillis())
+                        ? EventViews.summarizeEvent(
+                                readDeliveredEvent(decision.getEvents(0)), replica.getEarliestEpochMillis())
                         : null,
                 Strings.emptyToNull(decision.getRestrictionId()),
                 progress.effectiveRegions(),

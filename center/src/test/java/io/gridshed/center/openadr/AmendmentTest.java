@@ -10,12 +10,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.center.EventCell;
 import io.gridshed.center.openadr.TestCenter.Response;
 import io.gridshed.center.service.Caller;
+import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
+import io.gridshed.client.operator.EventSummary;
 import io.gridshed.core.region.proto.EventSpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of a served event by the grid operator and by an operator, in two regions. */
 class AmendmentTest {
@@ -44,14 +45,14 @@ class AmendmentTest {
     }
 
     @Test
-    void endsTheNextOccurrenceAtACancelOfTheFirstIdentifier() {
+    void endsTheNextOccurrenceAtACancelInAGap() {
         String eventId = createEvent(createDocument(500, 0, 500));
         center.advanceMinutes(10);
-        center.awaitEvent(eventId + "-2", _ -> true);
+        center.awaitEvent(eventId, _ -> true);
 
         center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
 
-        center.awaitEvent(eventId + "-2", EventSpec::getIsCancelled);
+        center.awaitEvent(eventId, EventSpec::getIsCancelled);
         assertThat(center.sendGet("/events?active=true").body()).isEmpty();
     }
 
@@ -75,11 +76,11 @@ class AmendmentTest {
         assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(600), 1600))
                         .status())
                 .isEqualTo(200);
-        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isZero();
+        center.awaitTarget(eventId, 0);
     }
 
     @Test
-    void guardsAPostponementIntoTheDevicesRestByTheReplacedEventsCapacity() {
+    void guardsAPostponementIntoTheDevicesRestByTheQuotedCapacity() {
         String eventId = createEvent(createDocument(1500));
         setCapacityWatts(250_000);
 
@@ -89,35 +90,34 @@ class AmendmentTest {
         assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 1600))
                         .status())
                 .isEqualTo(200);
-        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        center.awaitTarget(eventId, 0);
     }
 
     @Test
-    void guardsOnlyAnIncreaseAfterAGap() {
+    void guardsAnIncreaseAfterAGapByTheFirstQuote() {
         String eventId = createEvent(createDocument(100, 0, 1500));
         setCapacityWatts(10_000);
         center.advanceMinutes(20);
-        center.awaitEvent(eventId + "-2", _ -> true);
+        center.awaitEvent(eventId, _ -> true);
 
         assertThat(replaceEvent(eventId, createDocument(100, 0, 1400)).status()).isEqualTo(200);
-        assertThat(replaceEvent(eventId, createDocument(100, 0, 1450)).status()).isEqualTo(409);
+        assertThat(replaceEvent(eventId, createDocument(100, 0, 4100)).status()).isEqualTo(409);
     }
 
     @Test
-    void keepsTheShareOfACutOffRegionInAReplacement() {
+    void keepsTheShareOfACutOffRegionInAnAmendmentOfThePriority() {
         String eventId = createEvent(createDocument(500));
         center.secondRegion.setCutOff(true);
         JsonNode amended = createDocument(500).put("priority", 40);
 
         assertThat(center.sendRequest("PUT", "/events/" + eventId, amended).status())
                 .isEqualTo(503);
-        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+        assertThat(center.awaitEvent(eventId, spec -> spec.getRevision() > 1).getTargetWatts())
                 .isEqualTo(250_000);
 
         center.secondRegion.setCutOff(false);
         assertThat(replaceEvent(eventId, amended).getHeader("Gridshed-Regions")).isEqualTo("north,south");
-        assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
-                .isEqualTo(250_000);
+        assertThat(center.secondRegion.events.get(eventId).getTargetWatts()).isEqualTo(250_000);
     }
 
     @ParameterizedTest
@@ -131,32 +131,32 @@ class AmendmentTest {
 
         assertThat(center.sendRequest("PUT", "/events/" + eventId, widened).status())
                 .isEqualTo(503);
-        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+        assertThat(center.awaitEvent(eventId, spec -> spec.getRevision() > 1).getTargetWatts())
                 .isEqualTo(northWatts);
 
         center.secondRegion.setCutOff(false);
         replaceEvent(eventId, widened);
-        assertThat(center.secondRegion.events.get(eventId + "-2").getTargetWatts())
-                .isEqualTo(southWatts);
+        assertThat(center.secondRegion.events.get(eventId).getTargetWatts()).isEqualTo(southWatts);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void movesAnEventToARegionWhoseCancelAllWasOutsideTheScope(boolean wasInScope) {
+    @Test
+    void movesAnEventBetweenRegionsAfterACancelAllOutsideTheScope() {
+        EventCell north = center.attachCell(center.region);
         EventCell south = center.attachCell(center.secondRegion);
-        String eventId = createEvent(createTargetedDocument(500, wasInScope ? "region:south" : "region:north"));
-        center.advanceMinutes(1);
-        replaceEvent(eventId, createTargetedDocument(500, "region:north"));
-        center.advanceMinutes(1);
+        String eventId = createEvent(createTargetedDocument(500, "region:north"));
         south.cancelEvents("");
-        center.advanceMinutes(1);
 
-        for (int priority : new int[] {50, 40}) {
-            JsonNode moved = createTargetedDocument(500, "region:south").put("priority", priority);
-            assertThat(replaceEvent(eventId, moved).status()).isEqualTo(200);
-            assertThat(south.listRunningEvents())
+        for (EventCell destination : List.of(south, north, south)) {
+            center.advanceMinutes(1);
+            String region = destination.equals(north) ? "north" : "south";
+            assertThat(replaceEvent(eventId, createTargetedDocument(500, "region:" + region))
+                            .getHeader("Gridshed-Regions"))
+                    .isEqualTo(region);
+            assertThat(destination.listRunningEvents())
                     .extracting(EventSpec::getTargetWatts)
                     .containsExactly(500_000L);
+            assertThat((destination.equals(north) ? south : north).listRunningEvents())
+                    .isEmpty();
         }
     }
 
@@ -166,7 +166,7 @@ class AmendmentTest {
         String eventId = createEvent(createDocument(500, 0, 0, 500));
         center.secondRegion.setCutOff(true);
         center.advanceMinutes(15);
-        center.awaitEvent(eventId + "-2", _ -> true);
+        center.awaitEvent(eventId, _ -> true);
         south.cancelEvents("");
         center.secondRegion.setCutOff(false);
         ObjectNode moved = createDocument(500, 0, 0, 500);
@@ -189,35 +189,13 @@ class AmendmentTest {
     }
 
     @Test
-    void leavesOutACutOffRegionAfterAGapWithinTheRestoreWindow() {
-        double[] kilowatts = new double[14];
-        Arrays.fill(kilowatts, 400);
-        kilowatts[0] = 500;
-        kilowatts[12] = 0;
-        ObjectNode document = createDocument(kilowatts);
-        ((ObjectNode) document.get("intervalPeriod")).put("duration", "PT1M");
-        String eventId = createEvent(document);
-        center.secondRegion.setCutOff(true);
-        center.advanceMinutes(1);
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 200_000);
-
-        center.advanceMinutes(11);
-
-        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
-                .isEqualTo(400_000);
-    }
-
-    @Test
     void givesAnOperatorsIncreaseToTheAddedRegionWhileTheFirstIsCutOff() {
         String eventId = createEvent(createTargetedDocument(100, "region:south"));
         widenWhileSouthIsCutOff(eventId);
 
-        center.services
-                .events()
-                .amendEvent(OPERATOR, eventId + "-2", new AmendRequest(0.5, null, null, null, null, null));
+        center.services.events().amendEvent(OPERATOR, eventId, new AmendRequest(0.5, null, null, null, null, null));
 
-        assertThat(center.awaitEvent(eventId + "-2", spec -> spec.getRevision() == 2)
-                        .getTargetWatts())
+        assertThat(center.awaitEvent(eventId, spec -> spec.getRevision() == 3).getTargetWatts())
                 .isEqualTo(400_000);
     }
 
@@ -232,7 +210,7 @@ class AmendmentTest {
 
         assertThat(replaceEvent(eventId, createDocument(500)).status()).isEqualTo(200);
 
-        assertThat(center.region.events.get(eventId + "-2").getTargetWatts()).isEqualTo(400_000);
+        assertThat(center.region.events.get(eventId).getTargetWatts()).isEqualTo(400_000);
     }
 
     @Test
@@ -262,20 +240,21 @@ class AmendmentTest {
     }
 
     @Test
-    void createsNoEventByAClockThatItsQuoteCorrects() {
+    void datesNoEventByAnUncheckedClock() {
         center.uncheckedOffsetMillis = 7_200_000;
-        center.region.beforeQuote = () -> center.uncheckedOffsetMillis = 0;
+
         JsonNode document = TestCenter.createEventDocument(programId, "0001-01-01T00:00:00Z", 500);
 
         assertThat(center.sendRequest("POST", "/events", document).status()).isEqualTo(503);
 
+        center.uncheckedOffsetMillis = 0;
         assertThat(center.region.events.get(createEvent(document)).getStartMillis())
                 .isEqualTo(TestCenter.START.toEpochMilli());
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void dispatchesTheRestOfAnExtensionThatArrivedAfterTheEnd(boolean isEveryRegionCutOff) {
+    void acknowledgesAnExtensionForNoRegionThatItReachedAfterTheEnd(boolean isEveryRegionCutOff) {
         String eventId = createEvent(createDocument(500));
         center.region.isReachable = false;
         center.secondRegion.isReachable = !isEveryRegionCutOff;
@@ -291,23 +270,21 @@ class AmendmentTest {
         center.secondRegion.isReachable = true;
         center.region.isReachable = true;
 
-        assertThat(replaceEvent(eventId, extended).status()).isEqualTo(200);
-        assertThat(center.region.events).containsKey(eventId + "-2");
-        EventSpec rest = center.region.events.get(eventId + "-2");
-        assertThat(rest.getEndMillis()).isEqualTo(START.plusSeconds(1800).toEpochMilli());
-        assertThat(rest.getTargetWatts()).isEqualTo(250_000);
-        assertThat(isEveryRegionCutOff
-                        || center.secondRegion.events.get(eventId).getIsCancelled())
-                .isTrue();
+        Response response = replaceEvent(eventId, extended);
+        assertThat(response.status()).isEqualTo(isEveryRegionCutOff ? 409 : 200);
+        assertThat(center.sendGet("/events/" + eventId).getHeader("Gridshed-Regions"))
+                .isEqualTo(isEveryRegionCutOff ? "" : "south");
     }
 
     @Test
-    void restoresGraduallyWhenThePresentStepBecomesZero() {
+    void pausesWhenThePresentStepBecomesZero() {
         String eventId = createEvent(createDocument(500, 500));
 
         replaceEvent(eventId, createDocument(0, 500));
 
-        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isEqualTo(120_000);
+        assertThat(center.awaitTarget(eventId, 0).getRestoreWindowMillis()).isEqualTo(120_000);
+        center.advanceMinutes(10);
+        center.awaitTarget(eventId, 250_000);
     }
 
     @Test
@@ -315,12 +292,9 @@ class AmendmentTest {
         String eventId = createEvent(createEventDocument(programId, START.plusSeconds(60), 500, 500));
         center.services.events().amendEvent(OPERATOR, eventId, new AmendRequest(0.1, null, null, null, null, null));
         center.advanceMinutes(1);
-        center.awaitRun("steps", "success");
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 50_000);
-
+        center.awaitTarget(eventId, 50_000);
         center.advanceMinutes(10);
-
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 250_000);
+        center.awaitTarget(eventId, 250_000);
     }
 
     @Test
@@ -332,13 +306,13 @@ class AmendmentTest {
 
         center.advanceMinutes(5);
 
-        EventSpec next = center.awaitEvent(eventId + "-2", _ -> true);
-        assertThat(next.getStartMillis()).isEqualTo(START.plusSeconds(600).toEpochMilli());
-        assertThat(next.getTargetWatts()).isEqualTo(300_000);
+        center.awaitTarget(eventId, 0);
+        center.advanceMinutes(5);
+        center.awaitTarget(eventId, 300_000);
     }
 
     @Test
-    void keepsTheOpenEndedBoundThroughAReplacement() {
+    void keepsTheOpenEndedBoundThroughAmendments() {
         ObjectNode document = createDocument(500).put("duration", "P9999Y");
         String eventId = createEvent(document);
         center.advanceMinutes(60);
@@ -346,7 +320,7 @@ class AmendmentTest {
         replaceEvent(eventId, document.put("priority", 40));
         replaceEvent(eventId, document.put("eventName", "renamed"));
 
-        assertThat(center.region.events.get(eventId + "-2").getEndMillis())
+        assertThat(center.region.events.get(eventId).getEndMillis())
                 .isEqualTo(START.plusSeconds(8 * 3600).toEpochMilli());
     }
 
@@ -380,43 +354,55 @@ class AmendmentTest {
         String eventId = createEvent(createDocument(500, 0, 500, 0, 500));
         center.secondRegion.setCutOff(true);
         center.advanceMinutes(15);
-        center.awaitEvent(eventId + "-2", _ -> true);
+        center.awaitEvent(eventId, _ -> true);
 
         south.cancelEvents("");
         center.secondRegion.setCutOff(false);
         center.advanceMinutes(25);
 
-        waitUntil().until(() -> center.secondRegion.events.containsKey(eventId + "-3"));
+        waitUntil()
+                .until(() -> center.sendGet("/events/" + eventId)
+                        .getHeader("Gridshed-Regions")
+                        .equals("north"));
         assertThat(south.listRunningEvents()).isEmpty();
     }
 
     @Test
-    void keepsARegionsCancelAllWhenAnEndedEventIsRestarted() {
-        EventCell south = center.attachCell(center.secondRegion);
+    void refusesAShedAfterTheEndOfAnEvent() {
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(15);
+
+        Response response = replaceEvent(eventId, createDocument(500, 500));
+
+        assertThat(response.status()).isEqualTo(409);
+        assertThat(response.body().get("detail").asText()).contains("has ended, which is final");
+        assertThat(replaceEvent(eventId, createDocument(500).put("eventName", "renamed"))
+                        .status())
+                .isEqualTo(200);
+        assertThat(center.region.events.get(eventId).getRevision()).isEqualTo(1);
+    }
+
+    @Test
+    void leavesAFinishedEventOutOfACancelAll() {
+        String eventId = createEvent(createDocument(500));
+        center.advanceMinutes(15);
+        center.region.endedEventIds.add(eventId);
+        center.secondRegion.endedEventIds.add(eventId);
+        center.awaitFinish(eventId);
         center.secondRegion.setCutOff(true);
-        String eventId = createEvent(createDocument(500));
-        center.advanceMinutes(1);
-        south.cancelEvents("");
-        center.secondRegion.setCutOff(false);
-        center.advanceMinutes(15);
 
-        assertThat(replaceEvent(eventId, createDocument(500, 500)).getHeader("Gridshed-Regions"))
-                .isEqualTo("north");
+        assertThat(center.services
+                        .events()
+                        .cancelAllEvents(OPERATOR, CancelRequest.IMMEDIATE)
+                        .pendingRegions())
+                .isEmpty();
 
-        assertThat(south.listRunningEvents()).isEmpty();
-    }
-
-    @Test
-    void restartsAnEventThatHadEndedBeforeARegionsCancelAll() {
-        EventCell south = center.attachCell(center.secondRegion);
-        String eventId = createEvent(createDocument(500));
-        center.advanceMinutes(15);
-        south.cancelEvents("");
-        center.advanceMinutes(1);
-
-        replaceEvent(eventId, createDocument(500, 500));
-
-        assertThat(south.listRunningEvents()).hasSize(1);
+        assertThat(center.services
+                        .events()
+                        .listEvents(new PageRequest(null, 10), false)
+                        .items())
+                .extracting(EventSummary::revision)
+                .containsExactly(1L);
     }
 
     @Test
@@ -427,7 +413,7 @@ class AmendmentTest {
         center.sendRequest("PUT", "/events/" + eventId, createDocument(0));
         center.sendRequest("PUT", "/events/" + eventId, createDocument(500));
 
-        assertThat(center.awaitEvent(eventId + "-2", _ -> true).getTargetWatts())
+        assertThat(center.awaitEvent(eventId, spec -> spec.getRevision() > 1).getTargetWatts())
                 .isEqualTo(250_000);
     }
 
@@ -438,20 +424,17 @@ class AmendmentTest {
 
         center.sendRequest("PUT", "/events/" + eventId, createDocument(500));
 
-        assertThat(center.awaitEvent(eventId + "-2", spec -> spec.getRevision() == 2)
-                        .getTargetWatts())
+        assertThat(center.awaitEvent(eventId, spec -> spec.getRevision() == 3).getTargetWatts())
                 .isEqualTo(400_000);
     }
 
     @Test
-    @ExpectedToFail("Only the center applies steps")
     void followsAStepInACutOffRegion() {
         EventCell south = center.attachCell(center.secondRegion);
         String eventId = createEvent(createDocument(500, 100));
         center.secondRegion.setCutOff(true);
 
         center.advanceMinutes(10);
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 50_000);
 
         assertThat(south.listRunningEvents())
                 .extracting(EventSpec::getTargetWatts)
@@ -459,26 +442,15 @@ class AmendmentTest {
     }
 
     @Test
-    void takesNoStepForOverByAnUncheckedClock() {
-        String eventId = createEvent(createDocument(500, 600));
-
-        center.uncheckedOffsetMillis = 900_000;
-        center.awaitRun("steps", "success");
-        assertThat(center.region.events.get(eventId).getTargetWatts()).isEqualTo(250_000);
-    }
-
-    @Test
-    void acknowledgesNoAmendmentWithoutEffectByAnUncheckedClock() {
+    void followsAmendmentsByAnUncheckedClock() {
         String eventId = createEvent(createDocument(500));
         center.uncheckedOffsetMillis = 7_200_000;
 
-        assertThat(center.sendRequest("PUT", "/events/" + eventId, createDocument(100))
-                        .status())
-                .isEqualTo(503);
+        assertThat(replaceEvent(eventId, createDocument(100)).status()).isEqualTo(200);
+        center.awaitTarget(eventId, 50_000);
         assertThat(center.sendGet("/events?active=true").body()).hasSize(1);
         assertThat(replaceEvent(eventId, createDocument(0)).status()).isEqualTo(200);
-
-        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        center.awaitTarget(eventId, 0);
     }
 
     @Test
@@ -504,7 +476,6 @@ class AmendmentTest {
     void countsTheDevicesThatWouldRestForAPostponementThatChangesTheScope() {
         String eventId = createEvent(createTargetedDocument(1500, "device_type:water_heater"));
         setCapacityWatts(250_000);
-        setOmittedFraction(eventId, 1);
 
         assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 4100))
                         .status())
@@ -512,47 +483,20 @@ class AmendmentTest {
         assertThat(replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(7200), 1600))
                         .status())
                 .isEqualTo(200);
-        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
+        center.awaitTarget(eventId, 0);
     }
 
     @Test
-    void countsOnlyTheHeldDevicesInANarrowerScope() {
-        String eventId = createEvent(createDocument(1500));
-        setCapacityWatts(250_000);
-        setOmittedFraction(eventId, 0.25);
-
-        assertThat(replaceEvent(eventId, createTargetedDocument(1800, "device_type:thermostat"))
-                        .status())
-                .isEqualTo(409);
-        assertThat(replaceEvent(eventId, createTargetedDocument(1700, "device_type:thermostat"))
-                        .status())
-                .isEqualTo(200);
-    }
-
-    @Test
-    void countsNoHeldCapacityTwiceForAnEmergencyThatSelectsInTheRestoreWindow() {
-        String eventId = createEvent(createDocument(1500, 1500, 1500).put("priority", 5));
-        setOmittedFraction(eventId, 0);
-
-        assertThat(replaceEvent(
-                                eventId,
-                                createEventDocument(programId, START.plusSeconds(2130), 5000)
-                                        .put("priority", 5))
-                        .status())
-                .isEqualTo(409);
-    }
-
-    @Test
-    void listsABoundedNumberOfReplacedEventsAndHonorsACancelOfAnOmittedOne() {
+    void keepsOneEventThroughAmendmentsOfThePriority() {
         EventCell south = center.attachCell(center.secondRegion);
         String eventId = createEvent(createDocument(500));
         for (int priority = 1; priority <= 20; priority++) {
             replaceEvent(eventId, createDocument(500).put("priority", priority));
         }
-        assertThat(south.listRunningEvents().getFirst().getReplacedEventIdsCount())
-                .isEqualTo(16);
+        assertThat(south.listRunningEvents().getFirst().getPriority()).isEqualTo(80);
+        assertThat(center.secondRegion.events).containsOnlyKeys(eventId);
 
-        south.cancelEvents(eventId + "-5");
+        south.cancelEvents(eventId);
 
         assertThat(south.listRunningEvents()).isEmpty();
     }
@@ -570,12 +514,6 @@ class AmendmentTest {
         ObjectNode document = createDocument(kilowatts);
         document.putArray("targets").add(target);
         return document;
-    }
-
-    /** {@code PredecessorQuoteTest} shows the fraction that a region reports in each case. */
-    private void setOmittedFraction(String eventId, double fraction) {
-        center.region.omittedFractionsByPredecessorId.put(eventId, fraction);
-        center.secondRegion.omittedFractionsByPredecessorId.put(eventId, fraction);
     }
 
     private void setCapacityWatts(double watts) {

@@ -208,8 +208,7 @@ class PollingTest {
 
         event.putArray("intervals");
         server.events.put("e1", event.put("modificationDateTime", "2030-07-01 12:00:00"));
-
-        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
+        center.awaitTarget(EVENT_ID, 0);
     }
 
     @Test
@@ -244,56 +243,30 @@ class PollingTest {
         waitUntil().until(() -> getRefusedCount(center) == 2);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void followsAChangeAlthoughAStepBeginsDuringEveryPoll(boolean isDeleted) throws IOException {
-        double[] kilowatts =
-                IntStream.range(0, 40).mapToDouble(index -> 100 + index).toArray();
-        server.putEvent("e1", START, createEventDocument("p1", START, kilowatts));
+    @Test
+    void renewsItsTokenForAnEventThatItRefusesForForbiddenGrants() throws IOException {
+        server.grantStatus = 403;
+        server.putEvent("e1", START, createTargetedDocument("utility"));
         TestCenter center = startCenter(server.getBaseUrl());
-        center.awaitEvent(EVENT_ID, _ -> true);
-        var stepCount = new AtomicInteger();
+        waitUntil().until(() -> getRefusedCount(center) == 1);
 
-        server.beforeRequest = operation -> {
-            if (!operation.equals("GET /vens") || stepCount.get() == 10) {
-                return;
-            }
-            long watts = center.region.events.get(EVENT_ID).getTargetWatts();
-            if (center.region.events.size() == 1
-                    && !center.region.events.get(EVENT_ID).getIsCancelled()) {
-                center.advanceMinutes(10);
-                center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() > watts || spec.getIsCancelled());
-                stepCount.incrementAndGet();
-            }
-            if (isDeleted) {
-                server.events.clear();
-            } else {
-                server.putEvent(
-                        "e1",
-                        START.plusSeconds(1),
-                        createEventDocument("p1", START, kilowatts).put("priority", 1));
-            }
-        };
+        server.beforeRequest =
+                operation -> server.grantStatus = operation.equals("POST /auth/token") ? 200 : server.grantStatus;
+        center.advanceMinutes(1);
 
-        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
-        assertThat(stepCount.get()).isLessThan(10);
+        center.awaitTarget(EVENT_ID, 500_000);
     }
 
     @Test
-    void cancelsADeletedEventWhoseNextOccurrenceIsNotScheduledYet() throws IOException {
+    void cancelsAnEventThatIsDeletedInAGap() throws IOException {
         server.putEvent("e1", START, createEventDocument("p1", START, 500, 0, 500));
         TestCenter center = startCenter(server.getBaseUrl());
         center.awaitEvent(EVENT_ID, _ -> true);
-        center.region.isSheddingQuotes = true;
+
         center.advanceMinutes(15);
-
         server.events.clear();
-        center.awaitRun("poll", "success");
-        center.region.isSheddingQuotes = false;
-        center.advanceMinutes(6);
-        center.awaitRun("steps", "success");
 
-        assertThat(center.region.events).containsOnlyKeys(EVENT_ID);
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
     }
 
     @Test
@@ -517,14 +490,11 @@ class PollingTest {
         center.awaitRun("reports", "failure");
         assertThat(postCount).hasValue(1);
 
-        center.advanceMinutes(5);
+        center.advanceMinutes(6);
         waitUntil().until(() -> postCount.get() == 2);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A new leader does not know that the server may still be storing the report",
-            withExceptions = AssertionError.class)
     void repeatsNoTimedOutReportAtOnceAfterAFailover() throws IOException {
         server.putEvent("e1", START, createEventDocument("p1", START, 500));
         server.failingPrefix = "POST /reports";

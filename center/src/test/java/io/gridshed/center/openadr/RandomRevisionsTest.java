@@ -94,7 +94,7 @@ class RandomRevisionsTest {
                 switch (random.nextInt(10)) {
                     case 0 -> cancelEvent();
                     case 1, 2 -> cancelInRegion(cells.get(random.nextInt(2)));
-                    case 3, 4 -> center.awaitAnyRun("steps");
+                    case 3, 4 -> history.add("no change");
                     default -> amendEvent();
                 }
                 advanceClock(random.nextInt(13));
@@ -106,9 +106,7 @@ class RandomRevisionsTest {
             }
             waitUntil().pollInterval(Duration.ofMillis(10)).untilAsserted(this::checkNorthShare);
             center.secondRegion.setCutOff(false);
-            if (isCancelled) {
-                center.awaitRun("steps", "success");
-            }
+
             waitUntil().pollInterval(Duration.ofMillis(10)).untilAsserted(this::checkTargets);
             checkCancels();
         }
@@ -141,7 +139,7 @@ class RandomRevisionsTest {
                 .toList();
         assertThat(running)
                 .as("%s", history)
-                .allMatch(spec -> !isCancelled && spec.getEventId().startsWith(eventId))
+                .allMatch(spec -> !isCancelled && spec.getEventId().equals(eventId))
                 .allMatch(spec -> spec.getScope()
                         .getDeviceTypesList()
                         .equals(isNarrowed ? List.of(DeviceType.WATER_HEATER.ordinal()) : List.of()));
@@ -149,7 +147,8 @@ class RandomRevisionsTest {
                 .filter(spec -> spec.getStartMillis() <= now.toEpochMilli())
                 .mapToLong(EventSpec::getTargetWatts)
                 .sum();
-        if (startedIdsAtCancel.isEmpty()) {
+        // An extension can reach a cut-off region after the end.
+        if (startedIdsAtCancel.isEmpty() && !(wasPartitioned && cells.getLast().hasEnded(eventId))) {
             assertThat(watts).as("%s", history).isEqualTo(expectedWatts);
         } else if (wasPartitioned || startedIdsAtCancel.size() == cells.size()) {
             // A region that was left out has changed the split.
@@ -170,7 +169,7 @@ class RandomRevisionsTest {
 
     private List<String> listStartedIds(EventCell cell) {
         return cell.listStartedEventIds().stream()
-                .filter(id -> id.startsWith(eventId))
+                .filter(id -> id.equals(eventId))
                 .toList();
     }
 
@@ -208,6 +207,7 @@ class RandomRevisionsTest {
     }
 
     private void amendEvent() {
+        boolean hasEnded = !now.isBefore(start.plusSeconds((long) kilowatts.length * STEP_SECONDS));
         if (random.nextInt(6) == 0) {
             start = now.plusSeconds(60L * random.nextInt(-5, 15));
         }
@@ -216,8 +216,10 @@ class RandomRevisionsTest {
                 ? publishDocument(document)
                 : sendChange("PUT", document, isCancelled ? List.of(409, 503) : List.of(200, 409, 503)) == 409;
         if (isRefused && !isCancelled) {
-            // Every region that the event could run in has cancelled it.
-            assertThat(startedIdsAtCancel).as("%s", history).hasSizeGreaterThanOrEqualTo(wasPartitioned ? 1 : 2);
+            // The event has ended, or every region that it runs in has cancelled it.
+            assertThat(startedIdsAtCancel)
+                    .as("%s", history)
+                    .hasSizeGreaterThanOrEqualTo(hasEnded ? 0 : wasPartitioned ? 1 : 2);
             deleteEvent();
         }
     }

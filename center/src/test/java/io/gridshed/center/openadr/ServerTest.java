@@ -3,10 +3,12 @@ package io.gridshed.center.openadr;
 import static io.gridshed.center.openadr.TestCenter.START;
 import static io.gridshed.center.openadr.TestCenter.createCancelDocument;
 import static io.gridshed.center.openadr.TestCenter.createEventDocument;
+import static io.gridshed.center.openadr.TestCenter.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.center.EventCell;
 import io.gridshed.center.openadr.TestCenter.Response;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Role;
@@ -14,6 +16,7 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.ResultStage;
 import java.io.IOException;
@@ -33,7 +36,9 @@ class ServerTest {
 
     @BeforeEach
     void startCenter(@TempDir Path directory) throws IOException {
-        center = new TestCenter(directory, "programs: {negative: {shed_sign: negative, confirm: true}}");
+        center = new TestCenter(
+                directory,
+                "programs: {negative: {shed_sign: negative, confirm: true}, levels: {levels_mw: {1: 0.2, 3: 0.9}}}");
         programId = center.createProgram("emergency");
     }
 
@@ -54,8 +59,7 @@ class ServerTest {
         assertThat(amended.getHeader("Gridshed-Revision")).isEqualTo("2");
         assertThat(repeated.body()).isEqualTo(amended.body());
         assertThat(amended.body().at("/intervalPeriod/start").asText()).isEqualTo("0001-01-01T00:00:00Z");
-        EventSpec spec = center.region.events.get(eventId);
-        assertThat(spec.getTargetWatts()).isEqualTo(300_000);
+        EventSpec spec = center.awaitTarget(eventId, 300_000);
         assertThat(spec.getEndMillis()).isEqualTo(START.plusSeconds(1200).toEpochMilli());
     }
 
@@ -63,53 +67,53 @@ class ServerTest {
     void appliesTheNextStepAfterAFailover() throws IOException {
         String eventId = createEvent(START, 500, 800, 200);
         center.advanceMinutes(10);
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 800_000);
+        center.awaitTarget(eventId, 800_000);
 
         center.failOver();
         center.advanceMinutes(10);
 
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 200_000);
+        center.awaitTarget(eventId, 200_000);
         assertThat(center.sendGet("/events/" + eventId).getHeader("Gridshed-Revision"))
                 .isEqualTo("1");
     }
 
     @Test
-    void dispatchesNothingInAGapAndResumesAfterIt() throws IOException {
-        String eventId = createEvent(START, 500, 0, 200, 300, 0, 100);
-        assertThat(center.awaitEvent(eventId, _ -> true).getEndMillis())
-                .isEqualTo(START.plusSeconds(600).toEpochMilli());
-
+    void resumesAfterALongGapOnlyWithAConfirmationOfTheCenter() throws IOException {
+        EventCell cell = center.attachCell(center.region);
+        String eventId = createEvent(START, 500, 0, 0, 200);
+        center.awaitEvent(eventId, _ -> true);
         center.failOver();
-        center.advanceMinutes(10);
+        center.region.setCutOff(true);
 
-        EventSpec second = center.awaitEvent(eventId + "-2", _ -> true);
-        assertThat(second.getStartMillis()).isEqualTo(START.plusSeconds(1200).toEpochMilli());
-        assertThat(second.getEndMillis()).isEqualTo(START.plusSeconds(2400).toEpochMilli());
-        assertThat(second.getTargetWatts()).isEqualTo(200_000);
-        assertThat(second.getReplacedEventIdsList()).containsExactly(eventId);
-        center.advanceMinutes(20);
-        center.awaitEvent(second.getEventId(), spec -> spec.getTargetWatts() == 300_000);
+        center.advanceMinutes(31);
+        assertThat(cell.listRunningEvents()).isEmpty();
+        center.region.setCutOff(false);
 
-        center.services
-                .events()
-                .cancelEvent(new Caller("admin", "cancel"), second.getEventId(), CancelRequest.IMMEDIATE);
-        center.advanceMinutes(20);
-        center.awaitRun("steps", "success");
-        assertThat(center.region.events).hasSize(2);
+        waitUntil()
+                .untilAsserted(() -> assertThat(cell.listRunningEvents())
+                        .extracting(EventSpec::getTargetWatts)
+                        .containsExactly(200_000L));
+        assertThat(center.region.events).containsOnlyKeys(eventId);
     }
 
     @Test
-    void reportsAndRetriesARefusedOccurrence() {
-        String eventId = createEvent(START, 500, 0, 200);
-        center.awaitEvent(eventId, _ -> true);
-        center.region.isSheddingQuotes = true;
-        center.advanceMinutes(10);
-        center.awaitRun("steps", "failure");
+    void mapsSimpleLevelsToTheProgramsMegawatts() {
+        String document = createEventDocument(center.createProgram("levels"), START, 1, 0, 3)
+                .toString()
+                .replace("DISPATCH_SETPOINT_RELATIVE", "SIMPLE");
 
-        center.region.isSheddingQuotes = false;
-        center.advanceMinutes(1);
+        String eventId = center.sendRequest("POST", "/events", document).getId();
 
-        center.awaitEvent(eventId + "-2", spec -> spec.getTargetWatts() == 200_000);
+        assertThat(center.awaitEvent(eventId, _ -> true).getStepsList())
+                .extracting(EventStep::getWatts)
+                .containsExactly(200_000L, 0L, 900_000L);
+        for (String level : List.of("2", "1.5", "-1")) {
+            assertThat(center.sendRequest("POST", "/events", document.replace("[3.0]", "[" + level + "]"))
+                            .body()
+                            .path("detail")
+                            .asText())
+                    .contains("levels are 0 and [1, 3]");
+        }
     }
 
     @Test
@@ -158,11 +162,11 @@ class ServerTest {
         center.restoreBackup(backup);
 
         center.advanceMinutes(10);
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 600_000);
+        center.awaitTarget(eventId, 600_000);
         assertThat(replaceEvent(eventId, createEventDocument(programId, START, 500, 700))
                         .status())
                 .isEqualTo(200);
-        center.awaitEvent(eventId, spec -> spec.getTargetWatts() == 700_000);
+        center.awaitTarget(eventId, 700_000);
     }
 
     @Test
@@ -192,27 +196,13 @@ class ServerTest {
     }
 
     @Test
-    void replacesTheDispatchEventWhenTheStartMoves() {
+    void amendsTheStart() {
         String eventId = createEvent(START.plusSeconds(3600), 500);
 
         replaceEvent(eventId, createEventDocument(programId, START.plusSeconds(1800), 500));
 
-        assertThat(center.region.events.get(eventId).getIsCancelled()).isTrue();
-        assertThat(center.region.events.get(eventId + "-2").getStartMillis())
+        assertThat(center.region.events.get(eventId).getStartMillis())
                 .isEqualTo(START.plusSeconds(1800).toEpochMilli());
-    }
-
-    @Test
-    void appliesACancelOfTheReplacedEventToItsReplacement() {
-        String eventId = createEvent(NOW, 500);
-        replaceEvent(eventId, createEventDocument(programId, NOW, 500).put("priority", 5));
-        assertThat(center.awaitEvent(eventId + "-2", spec -> !spec.getIsCancelled())
-                        .getReplacedEventIdsList())
-                .containsExactly(eventId);
-
-        center.services.events().cancelEvent(new Caller("admin", "cancel"), eventId, CancelRequest.IMMEDIATE);
-
-        center.awaitEvent(eventId + "-2", EventSpec::getIsCancelled);
     }
 
     @Test
@@ -222,7 +212,9 @@ class ServerTest {
 
         replaceEvent(eventId, createEventDocument(programId, START, 500));
 
-        assertThat(center.region.events.get(eventId).getCancelRampMillis()).isEqualTo(120_000);
+        EventSpec spec = center.awaitTarget(eventId, 0);
+        assertThat(spec.getEndMillis()).isEqualTo(START.plusSeconds(900).toEpochMilli());
+        assertThat(spec.getRestoreWindowMillis()).isEqualTo(120_000);
     }
 
     @Test
@@ -248,7 +240,6 @@ class ServerTest {
         assertThat(replaceEvent(scheduledId, minimal).status()).isEqualTo(200);
 
         assertThat(center.region.events.get(scheduledId).getIsCancelled()).isTrue();
-        assertThat(center.region.events).doesNotContainKey(scheduledId + "-2");
     }
 
     @Test

@@ -35,7 +35,7 @@ class StepPlannerTest {
     }
 
     @Test
-    void plansNoStepForAZero() {
+    void plansNoShedForAZero() {
         assertThat(planSteps(createEventDocument("p", START, 0, 5, 0, 7, 0))).containsExactly("10-20:5", "30-40:7");
         assertThat(planSteps(createEventDocument("p", START, 0, 0))).isEmpty();
     }
@@ -132,12 +132,13 @@ class StepPlannerTest {
         }
     }
 
-    /** Returns each step as {@code START_MINUTE-END_MINUTE:KILOWATTS}. */
+    /** Returns each step that sheds as {@code START_MINUTE-END_MINUTE:KILOWATTS}. */
     private static List<String> planSteps(JsonNode document) {
         long originMillis = START.toEpochMilli();
         var planner = new StepPlanner(Documents.parseDocument(document, Event.class), PROGRAM, OpenAdrSettings.DEFAULT);
         planner.checkFirstRevision(originMillis);
         return planner.planSteps(originMillis, originMillis).stream()
+                .filter(step -> step.getWatts() > 0)
                 .map(step -> "%d-%d:%d"
                         .formatted(
                                 (step.getStartMillis() - originMillis) / 60_000,

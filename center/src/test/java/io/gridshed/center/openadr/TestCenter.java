@@ -23,6 +23,8 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.core.center.EventTable;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.LostPeriod;
@@ -231,6 +233,17 @@ final class TestCenter implements Closeable {
     /** Waits until the region holds {@code eventId} in a state that satisfies {@code condition}. */
     EventSpec awaitEvent(String eventId, Predicate<EventSpec> condition) {
         return waitUntil().until(() -> region.events.get(eventId), spec -> spec != null && condition.test(spec));
+    }
+
+    /** Waits until the region's share of {@code eventId} at the present time is {@code watts}. */
+    EventSpec awaitTarget(String eventId, long watts) {
+        return awaitEvent(eventId, spec -> EventSteps.getTargetWatts(spec, epochMillis.get()) == watts);
+    }
+
+    void awaitFinish(String eventId) {
+        waitUntil()
+                .until(() -> leaderState.readState(state ->
+                        EventTable.isFinal(state.getEvents().findEvent(eventId).orElseThrow())));
     }
 
     /** Waits for one whole run of a background task that starts after this call. */

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncheckedListTest {
     @TempDir
@@ -22,7 +21,6 @@ class UncheckedListTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An event's state follows the node's own clock", withExceptions = AssertionError.class)
     void showsAnEventAsActiveThatHasEndedOnlyByAnUncheckedClock() throws IOException {
         assertThat(listEventsWithClockAhead(/* isUnfinishedOnly= */ false))
                 .extracting(EventSummary::state)

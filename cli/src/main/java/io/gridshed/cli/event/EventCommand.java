@@ -10,14 +10,19 @@ import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventPreview;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.dispatch.CommandedLoad;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,20 +73,41 @@ public final class EventCommand {
         private boolean isConfirmed;
 
         @Override
-        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             return client.createEvent(idempotencyKey, options.createRequest(getTimes(), eventId, name, isConfirmed));
         }
     }
 
     @Command(
             name = "amend",
-            description = "Change the target, start, end, restore window or command limit of an event.")
+            description = "Change the target, steps, times, scope, priority or command limit of an event.")
     static final class Amend extends ChangeCommand {
         @Parameters(paramLabel = "EVENT_ID")
         private String eventId = "";
 
-        @Option(names = "--target-mw", paramLabel = "MW", description = "The new target.")
+        @Option(
+                names = "--target-mw",
+                paramLabel = "MW",
+                description = "The new target; with steps, that of the present or next one.")
         private @Nullable Double targetMw;
+
+        @Option(
+                names = "--steps",
+                paramLabel = "FILE",
+                description = "Replaces the target from the first row on. " + StepFile.DESCRIPTION)
+        private @Nullable Path stepsFile;
+
+        @Mixin
+        private ScopeOptions scopeOptions = new ScopeOptions();
+
+        @Option(
+                names = "--all-devices",
+                description =
+                        "Widens the scope to the whole fleet. The other options of the scope each replace only their own part.")
+        private boolean isForAllDevices;
+
+        @Option(names = "--priority", paramLabel = "N", description = "The new priority, 0 to 100.")
+        private @Nullable Integer priority;
 
         @Option(
                 names = "--start",
@@ -110,10 +136,10 @@ public final class EventCommand {
         private boolean isConfirmed;
 
         @Override
-        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
+        protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
             LocalTimes times = getTimes();
             EventSummary event = null;
-            if (LocalTimes.isLocal(start) || LocalTimes.isLocal(end)) {
+            if (LocalTimes.isLocal(start) || LocalTimes.isLocal(end) || stepsFile != null) {
                 event = client.getEventStatus(eventId).event();
                 times = times.selectRegions(event.sharesMw().keySet());
             }
@@ -121,10 +147,34 @@ public final class EventCommand {
             Instant endTime = startTime == null && event != null
                     ? times.parseAmendedEnd("--end", end, event.start(), event.end())
                     : times.parseTime("--end", end, startTime);
+            Instant scheduledStart = event != null && event.state() == EventState.SCHEDULED ? event.start() : null;
+            List<TargetStep> steps = stepsFile == null ? null : StepFile.readSteps(stepsFile, times, scheduledStart);
             return client.amendEvent(
                     idempotencyKey,
                     eventId,
-                    new AmendRequest(targetMw, startTime, endTime, restoreWindowS, commandLimitPercent, isConfirmed));
+                    new AmendRequest(
+                            targetMw,
+                            startTime,
+                            endTime,
+                            restoreWindowS,
+                            commandLimitPercent,
+                            isConfirmed,
+                            steps,
+                            createScope(client),
+                            priority));
+        }
+
+        private @Nullable Scope createScope(OperatorClient client) {
+            Scope given = scopeOptions.createScope();
+            if (isForAllDevices || given.equals(Scope.ALL)) {
+                return isForAllDevices ? given : null;
+            }
+            Scope present = client.getEventStatus(eventId).event().scope();
+            return new Scope(
+                    given.regions() == null ? present.regions() : given.regions(),
+                    given.substations() == null ? present.substations() : given.substations(),
+                    given.feeders() == null ? present.feeders() : given.feeders(),
+                    given.deviceTypes() == null ? present.deviceTypes() : given.deviceTypes());
         }
     }
 

@@ -5,16 +5,22 @@ import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
-import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.client.operator.TargetStep;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that describe a new event, as a picocli mixin. */
 final class EventOptions {
-    @Option(names = "--target-mw", required = true, paramLabel = "MW", description = "The load to shed.")
-    private double targetMw;
+    @Option(names = "--target-mw", paramLabel = "MW", description = "The load to shed. Give this or --steps.")
+    private @Nullable Double targetMw;
+
+    @Option(names = "--steps", paramLabel = "FILE", description = StepFile.DESCRIPTION)
+    private @Nullable Path stepsFile;
 
     @Option(
             names = "--start",
@@ -50,25 +56,8 @@ final class EventOptions {
             description = "The shed rises over this time before --start.")
     private @Nullable Long rampInS;
 
-    @Option(
-            names = "--region",
-            paramLabel = "NAME",
-            split = ",",
-            description = "Only these regions. The event is refused if one is cut off.")
-    private @Nullable List<String> regions;
-
-    @Option(names = "--substation", paramLabel = "NAME", description = "Only this substation. May be repeated.")
-    private @Nullable List<String> substations;
-
-    @Option(names = "--feeder", paramLabel = "NAME", description = "Only this feeder. May be repeated.")
-    private @Nullable List<String> feeders;
-
-    @Option(
-            names = "--device-type",
-            paramLabel = "TYPE",
-            split = ",",
-            description = "Only these of thermostat, water_heater, battery and ev_charger.")
-    private @Nullable List<DeviceType> deviceTypes;
+    @Mixin
+    private ScopeOptions scopeOptions = new ScopeOptions();
 
     @Option(
             names = "--priority",
@@ -77,12 +66,19 @@ final class EventOptions {
     private @Nullable Integer priority;
 
     EventRequest createRequest(
-            LocalTimes clusterTimes, @Nullable String eventId, @Nullable String name, boolean isConfirmed) {
-        Checks.checkInput((end == null) != (durationS == null), "Give exactly one of --end and --duration");
-        LocalTimes times = clusterTimes.selectRegions(regions);
+            LocalTimes clusterTimes, @Nullable String eventId, @Nullable String name, boolean isConfirmed)
+            throws IOException {
+        Checks.checkInput((targetMw == null) != (stepsFile == null), "Give exactly one of --target-mw and --steps");
+        Checks.checkInput(start == null || stepsFile == null, "Give --steps without --start");
+        Scope scope = scopeOptions.createScope();
+        LocalTimes times = clusterTimes.selectRegions(scope.regions());
+        List<TargetStep> steps = stepsFile == null ? null : StepFile.readSteps(stepsFile, times, null);
+        Checks.checkInput(
+                end == null ? durationS != null || TargetStep.findEnd(steps).isPresent() : durationS == null,
+                "Give exactly one of --end and --duration");
         Instant startTime = times.parseTime("--start", start);
-        Instant endTime = times.parseTime("--end", end, startTime);
-        var scope = new Scope(regions, substations, feeders, deviceTypes);
+        Instant endTime = times.parseTime(
+                "--end", end, steps == null ? startTime : steps.getLast().start());
         return new EventRequest(
                 eventId,
                 name,
@@ -94,6 +90,8 @@ final class EventOptions {
                 restoreWindowS,
                 rampInS,
                 priority,
-                isConfirmed);
+                isConfirmed,
+                /* expectedRegions= */ null,
+                steps);
     }
 }

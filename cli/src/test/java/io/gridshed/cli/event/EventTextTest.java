@@ -35,7 +35,8 @@ class EventTextTest {
                 50,
                 Map.of("north", 1.0, "south", 1.0),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
         var status =
                 new EventStatus(event, null, null, 0, 150, List.of(), 0, 0, List.of(), List.of("south"), 0, List.of());
         var times = new LocalTimes(() -> new Session(

@@ -212,7 +212,22 @@ final class ResultCluster implements AutoCloseable {
         Instant start = Instant.parse("2026-08-31T20:00:00Z");
         Instant end = start.plusSeconds(3600);
         return new EventSummary(
-                "unverified", null, EventState.ENDED, 1, Scope.ALL, 1, start, end, end, 0, 0, 50, Map.of());
+                "unverified",
+                null,
+                EventState.ENDED,
+                1,
+                Scope.ALL,
+                1,
+                start,
+                end,
+                end,
+                0,
+                0,
+                50,
+                Map.of(),
+                List.of(),
+                List.of(),
+                null);
     }
 
     private NodeContext openContext(String site) {

@@ -1,14 +1,18 @@
 package io.gridshed.client.operator;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A change to a scheduled or running event. An absent field keeps its value.
  *
+ * @param targetMw of an event with steps: that of the step in force, or else of the next one above 0 MW
  * @param start can change until the event or its ramp-in begins. The end does not move with it.
  * @param commandLimitPercent the limit on commanded load, as a percentage of the target
  * @param confirm accepts a target far above capacity, or a very long event
+ * @param steps replace the target from the first one's start on. Without {@code end}, a last step of 0 MW is the end.
+ * @param scope replaces the whole scope
  */
 public record AmendRequest(
         @Nullable Double targetMw,
@@ -16,7 +20,10 @@ public record AmendRequest(
         @Nullable Instant end,
         @Nullable Long restoreWindowS,
         @Nullable Integer commandLimitPercent,
-        @Nullable Boolean confirm) {
+        @Nullable Boolean confirm,
+        @Nullable List<TargetStep> steps,
+        @Nullable Scope scope,
+        @Nullable Integer priority) {
     private static final int MIN_COMMAND_LIMIT_PERCENT = 100;
     private static final int MAX_COMMAND_LIMIT_PERCENT = 2000;
 
@@ -26,14 +33,32 @@ public record AmendRequest(
                         || start != null
                         || end != null
                         || restoreWindowS != null
-                        || commandLimitPercent != null,
-                "Give at least one of target_mw, start, end, restore_window_s and command_limit_percent");
+                        || commandLimitPercent != null
+                        || steps != null
+                        || scope != null
+                        || priority != null,
+                "Give at least one of target_mw, steps, start, end, restore_window_s, scope, priority and command_limit_percent");
+        TargetStep.checkSteps(steps);
+        Checks.checkInput(
+                steps == null || (targetMw == null && start == null), "Give steps without target_mw and start");
+        Checks.checkRange("priority", priority, 0, 100);
         Checks.checkRange("target_mw", targetMw, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);
         Checks.checkTime("start", start);
         Checks.checkTime("end", end);
         Checks.checkRange("restore_window_s", restoreWindowS, 0, EventRequest.MAX_RESTORE_WINDOW_S);
         Checks.checkRange(
                 "command_limit_percent", commandLimitPercent, MIN_COMMAND_LIMIT_PERCENT, MAX_COMMAND_LIMIT_PERCENT);
+    }
+
+    /** Creates a request that keeps the steps, the scope and the priority. */
+    public AmendRequest(
+            @Nullable Double targetMw,
+            @Nullable Instant start,
+            @Nullable Instant end,
+            @Nullable Long restoreWindowS,
+            @Nullable Integer commandLimitPercent,
+            @Nullable Boolean confirm) {
+        this(targetMw, start, end, restoreWindowS, commandLimitPercent, confirm, null, null, null);
     }
 
     /** Creates a request that keeps the start and the limit on commanded load. */

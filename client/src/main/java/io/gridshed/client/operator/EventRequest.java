@@ -1,6 +1,7 @@
 package io.gridshed.client.operator;
 
 import io.gridshed.core.center.EventTable;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -18,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
  * @param confirm accepts a target far above capacity, or a very long event
  * @param expectedRegions the regions of a preview; a creation is refused if other regions would take part
+ * @param steps in place of {@code targetMw} and {@code start}. A last step of 0 MW can stand for the end.
  */
 public record EventRequest(
         @Nullable String eventId,
         @Nullable String name,
         @Nullable Scope scope,
-        Double targetMw,
+        @Nullable Double targetMw,
         @Nullable Instant start,
         @Nullable Instant end,
         @Nullable Long durationS,
@@ -31,7 +33,8 @@ public record EventRequest(
         @Nullable Long rampInS,
         @Nullable Integer priority,
         @Nullable Boolean confirm,
-        @Nullable List<String> expectedRegions) {
+        @Nullable List<String> expectedRegions,
+        @Nullable List<TargetStep> steps) {
     public static final int DEFAULT_PRIORITY = 50;
     public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
 
@@ -42,11 +45,28 @@ public record EventRequest(
     public EventRequest {
         Checks.checkName("event_id", eventId);
         Checks.checkText("name", name);
-        Checks.checkPresent("target_mw", targetMw);
+        TargetStep.checkSteps(steps);
+        if (steps == null) {
+            Checks.checkPresent("target_mw", targetMw);
+        } else {
+            Checks.checkInput(targetMw == null && start == null, "Give steps without target_mw and start");
+            Checks.checkInput(
+                    steps.stream().anyMatch(step -> step.targetMw() > 0), "steps must have a target_mw above 0");
+            Instant lastStart = steps.getLast().start();
+            Checks.checkInput(
+                    (end == null || end.isAfter(lastStart))
+                            && (durationS == null
+                                    || durationS
+                                            > Duration.between(steps.getFirst().start(), lastStart)
+                                                    .toSeconds()),
+                    "The end must be after the last step's start=" + lastStart);
+        }
         Checks.checkRange("target_mw", targetMw, MIN_TARGET_MW, MAX_TARGET_MW);
         Checks.checkTime("start", start);
         Checks.checkTime("end", end);
-        Checks.checkInput((end == null) != (durationS == null), "Give exactly one of end and duration_s");
+        Checks.checkInput(
+                end == null ? durationS != null || TargetStep.findEnd(steps).isPresent() : durationS == null,
+                "Give exactly one of end and duration_s");
         Checks.checkInput(
                 start == null || end == null || end.isAfter(start), "end=" + end + " must be after start=" + start);
         Checks.checkRange("duration_s", durationS, 1, (double) MAX_DURATION_S);
@@ -71,7 +91,20 @@ public record EventRequest(
             @Nullable Long rampInS,
             @Nullable Integer priority,
             @Nullable Boolean confirm) {
-        this(eventId, name, scope, targetMw, start, end, durationS, restoreWindowS, rampInS, priority, confirm, null);
+        this(
+                eventId,
+                name,
+                scope,
+                targetMw,
+                start,
+                end,
+                durationS,
+                restoreWindowS,
+                rampInS,
+                priority,
+                confirm,
+                null,
+                null);
     }
 
     /** Returns a request that starts now, with default options. */

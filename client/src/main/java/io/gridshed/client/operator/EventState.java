@@ -4,6 +4,8 @@ package io.gridshed.client.operator;
 public enum EventState {
     SCHEDULED,
     ACTIVE,
+    /** In a step of 0 MW. A region also stays paused while it lacks the contact with the center that it needs to resume. */
+    PAUSED,
     /** Past its end; devices are returning over the restore window. */
     RESTORING,
     ENDED,

@@ -16,6 +16,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdoptDevices;
@@ -124,7 +125,7 @@ final class CenterRecovery {
                 .forEach(this::closeLostCell);
         rebuiltRegions.forEach(center.getEvents()::recordLostRevisions);
         cells.forEach(this::mergeClosedEvents);
-        center.getOpenAdr().recoverReplacements();
+
         skipLostResultVersions();
     }
 
@@ -527,7 +528,7 @@ final class CenterRecovery {
             }
             if (isCancelled) {
                 events.cancelEvents(
-                        CancelEvents.newBuilder().setEventId(eventId).build(), nowMillis);
+                        CancelEvents.newBuilder().setEventId(eventId).build(), nowMillis, nowMillis);
             } else {
                 events.recordLocalCancel(eventId, cell.region(), nowMillis);
             }
@@ -542,9 +543,9 @@ final class CenterRecovery {
                 .orElseGet(() -> EventRecord.newBuilder()
                         .setEventId(eventId)
                         .setEventNumber(events.listEvents().size() + 1L));
-        EventSpec newest = Collections.max(
-                        copiesByRegion.values(), Comparator.comparingInt(CenterRecovery::findContentRevision))
-                .getSpec()
+        EventSpec newest = EventSteps.getWholeSpec(Collections.max(
+                                copiesByRegion.values(), Comparator.comparingInt(CenterRecovery::findContentRevision))
+                        .getSpec())
                 .toBuilder()
                 .setRevision(copiesByRegion.values().stream()
                         .mapToInt(copy -> copy.getSpec().getRevision())
@@ -556,11 +557,8 @@ final class CenterRecovery {
         }
         event.setRevision(newest.getRevision())
                 .setScope(newest.getScope())
-                .clearReplacedEventIds()
-                .addAllReplacedEventIds(newest.getReplacedEventIdsList())
-                .setOmittedReplacedCount(newest.getOmittedReplacedCount())
-                .clearSeriesPeriods()
-                .addAllSeriesPeriods(newest.getSeriesPeriodsList())
+                .clearSteps()
+                .addAllSteps(newest.getStepsList())
                 .setStartMillis(newest.getStartMillis())
                 .setEndMillis(newest.getEndMillis())
                 .setRestoreWindowMillis(newest.getRestoreWindowMillis())
@@ -577,6 +575,7 @@ final class CenterRecovery {
                         .build());
         copiesByRegion.forEach((region, copy) -> {
             EventSpec spec = copy.getSpec();
+            EventSpec whole = EventSteps.getWholeSpec(spec);
             if (spec.getIsCancelled() && !copy.isCancelledLocally()) {
                 event.setIsCancelled(true)
                         .setCancelMillis(copy.getCancelMillis())
@@ -593,12 +592,13 @@ final class CenterRecovery {
                                                 ? copy.getHardEndMillis()
                                                 : known.getLocalHardEndMillis())
                                 .setWatts(
-                                        copy.isRunning()
+                                        copy.isOpen()
                                                 ? EventRecordMerger.scaleWatts(
-                                                        spec.getTargetWatts(),
-                                                        spec.getTotalTargetWatts(),
+                                                        whole.getTargetWatts(),
+                                                        whole.getTotalTargetWatts(),
                                                         newest.getTotalTargetWatts())
-                                                : spec.getTargetWatts())
+                                                : whole.getTargetWatts())
+                                .setIsOutOfScope(whole.getIsOutOfScope())
                                 .setDeliveredRevision(spec.getRevision())
                                 .setAppliedRevision(spec.getRevision())
                                 .setIsCancelledLocally(known.getIsCancelledLocally() || copy.isCancelledLocally())

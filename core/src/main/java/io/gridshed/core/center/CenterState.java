@@ -11,6 +11,7 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.EventsFinished;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
@@ -153,6 +154,7 @@ public final class CenterState {
             case REQUEST_BATCH ->
                 entry.getRequestBatch().getRequestsList().forEach(request -> decideOnce(request, nowMillis));
             case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
+            case EVENTS_FINISHED -> recordFinishes(entry.getEventsFinished());
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());
             case REGISTER_CELL -> registerCell(entry.getRegisterCell());
             case ITEM_DELIVERED -> recordItemDelivery(entry.getItemDelivered(), nowMillis);
@@ -306,13 +308,10 @@ public final class CenterState {
         return switch (request.getOperationCase()) {
             case REFUSAL ->
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
-            case CREATE_EVENT -> events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis);
+            case CREATE_EVENT ->
+                events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis, earliestMillis);
             case AMEND_EVENT ->
-                openAdr.amendEvent(
-                        request.getAmendEvent(),
-                        !request.hasOpenadrChange(),
-                        selectAmendTime(request.getAmendEvent(), nowMillis),
-                        earliestMillis);
+                openAdr.amendEvent(excludeRolledBackCells(request.getAmendEvent()), nowMillis, earliestMillis);
             case CANCEL_EVENTS -> openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis);
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(
@@ -330,11 +329,6 @@ public final class CenterState {
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);
             case OPERATION_NOT_SET -> Decision.getDefaultInstance();
         };
-    }
-
-    /** A new start or end is checked against the node's own time, since a lower bound would let a past one through. */
-    private long selectAmendTime(AmendEvent amend, long nowMillis) {
-        return amend.hasStartMillis() || amend.hasEndMillis() ? nowMillis : earliestMillis;
     }
 
     private void addRegion(String region) {
@@ -411,6 +405,13 @@ public final class CenterState {
         }
     }
 
+    private void recordFinishes(EventsFinished finished) {
+        CellIdentity cell = finished.getCell();
+        if (cells.isCurrentCell(cell.getRegion(), cell.getCellId())) {
+            finished.getEventIdsList().forEach(eventId -> events.recordFinish(eventId, cell.getRegion()));
+        }
+    }
+
     private void recordItemDelivery(OutboxItemDelivered delivery, long nowMillis) {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
             cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
@@ -438,6 +439,14 @@ public final class CenterState {
 
     private boolean isRolledBack(String region) {
         return cells.getCell(region).getRollback() == Rollback.ROLLBACK_CELL;
+    }
+
+    private AmendEvent excludeRolledBackCells(AmendEvent request) {
+        return request.hasScopeQuote()
+                ? request.toBuilder()
+                        .setScopeQuote(excludeRolledBackCells(request.getScopeQuote()))
+                        .build()
+                : request;
     }
 
     private CreateEvent excludeRolledBackCells(CreateEvent request) {

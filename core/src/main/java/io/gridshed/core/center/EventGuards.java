@@ -4,6 +4,8 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.core.region.EventScopes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,7 +21,25 @@ public final class EventGuards {
                 .toList();
     }
 
-    static Optional<String> checkTarget(EventRecord event, GuardLimits limits) {
+    /** Guards only what an amend raises or moves to other devices, so that reducing a confirmed event needs no confirmation. */
+    static List<String> findWarnings(EventRecord current, EventRecord amended, GuardLimits limits) {
+        List<String> warnings = new ArrayList<>();
+        if (amended.getTargetWatts() > current.getTargetWatts() || hasDisjointScope(current, amended)) {
+            checkTarget(amended, limits).ifPresent(warnings::add);
+        }
+        if (EventSchedules.computeLongestShedMillis(amended) > EventSchedules.computeLongestShedMillis(current)) {
+            checkDuration(amended, limits).ifPresent(warnings::add);
+        }
+        return warnings;
+    }
+
+    /** Returns true only if no device is in the scope of both events. */
+    static boolean hasDisjointScope(EventRecord first, EventRecord second) {
+        return EventScopes.excludeEachOther(first.getNamedRegionsList(), second.getNamedRegionsList())
+                || EventScopes.areDisjoint(first.getScope(), second.getScope());
+    }
+
+    private static Optional<String> checkTarget(EventRecord event, GuardLimits limits) {
         if (event.getTargetWatts()
                 <= limits.getMaxCapacityFactor() * (event.getQuotedCapacityWatts() + event.getUnreportedRatedWatts())) {
             return Optional.empty();
@@ -32,8 +52,8 @@ public final class EventGuards {
                 event.getQuotedCapacityWatts() / 1e6));
     }
 
-    static Optional<String> checkDuration(EventRecord event, GuardLimits limits) {
-        long durationMillis = event.getEndMillis() - event.getStartMillis();
+    private static Optional<String> checkDuration(EventRecord event, GuardLimits limits) {
+        long durationMillis = EventSchedules.computeLongestShedMillis(event);
         if (durationMillis <= limits.getMaxDurationMillis()) {
             return Optional.empty();
         }
@@ -44,9 +64,11 @@ public final class EventGuards {
                 limits.getMaxDurationMillis() / 3.6e6));
     }
 
-    public static Decision requireConfirmation(List<String> warnings) {
+    public static Decision requireConfirmation(List<String> warnings, GuardLimits limits) {
+        String hint = limits.getConfirmationHint().isEmpty()
+                ? "To proceed, send a new request with \"confirm\": true (--confirm)."
+                : limits.getConfirmationHint();
         return Decisions.refuseRequest(
-                Refusal.Reason.REASON_CONFIRMATION_REQUIRED,
-                String.join(" ", warnings) + " To proceed, send a new request with \"confirm\": true (--confirm).");
+                Refusal.Reason.REASON_CONFIRMATION_REQUIRED, String.join(" ", warnings) + " " + hint);
     }
 }

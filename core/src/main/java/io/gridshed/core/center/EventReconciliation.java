@@ -52,6 +52,25 @@ public final class EventReconciliation {
         return corrections;
     }
 
+    /**
+     * Returns the states that let {@code eventIds} resume in {@code region}; see {@link io.gridshed.core.region.ResumeRule}.
+     *
+     * @param regionTimeMillis read before the barrier that made {@code state} current
+     */
+    public static List<EventSpec> listConfirmations(
+            CenterState state, String region, List<String> eventIds, long regionTimeMillis) {
+        return eventIds.stream()
+                .flatMap(eventId -> state.getEvents().findEvent(eventId).stream())
+                .filter(event -> event.containsShares(region)
+                        && !event.getIsCancelled()
+                        && !EventTable.isClosed(event.getSharesOrThrow(region)))
+                .map(event -> EventTable.createSpec(event, event.getSharesOrThrow(region)).toBuilder()
+                        .setConfirmedMillis(regionTimeMillis)
+                        .setFence(state.getCells().getFence(region))
+                        .build())
+                .toList();
+    }
+
     /** Returns the {@code past_events} of a {@code FinishRebuild}, which the center would otherwise never deliver again. */
     static Map<String, PastEvent> findPastEvents(EventTable events, String region, long nowMillis) {
         Map<String, PastEvent> pastEvents = new TreeMap<>();
@@ -83,6 +102,7 @@ public final class EventReconciliation {
                     && nowMillis < event.getEndMillis() + EventTable.MAX_DURATION_MILLIS
                     && (event.getIsCancelled()
                             || EventTable.isClosed(share)
+                            || share.getIsFinished()
                             || (event.getEndMillis() <= nowMillis && !EventTable.isUndelivered(share)))) {
                 closedEvents.put(event.getEventId(), event.getIsCancelled());
             }

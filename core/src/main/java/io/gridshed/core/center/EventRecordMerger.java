@@ -17,7 +17,7 @@ final class EventRecordMerger {
     void mergeRecord(EventRecord record) {
         EventRecord known = events.findEvent(record.getEventId()).orElse(null);
         if (known == null) {
-            recoverReplacement(record);
+
             return;
         }
         EventRecord.Builder event = known.toBuilder()
@@ -49,6 +49,7 @@ final class EventRecordMerger {
                     region,
                     share.toBuilder()
                             .setRevision(event.getRevision())
+                            .setIsOutOfScope(recorded.getIsOutOfScope())
                             .setWatts(scaleWatts(recorded.getWatts(), record.getTargetWatts(), event.getTargetWatts()))
                             .setHardEndMillis(Math.max(share.getHardEndMillis(), recorded.getHardEndMillis()))
                             .build());
@@ -63,16 +64,6 @@ final class EventRecordMerger {
                 : Math.round((double) shareWatts / oldTargetWatts * newTargetWatts);
     }
 
-    /** The entry that creates a replacement also cancels its predecessor, which alone would be an operator's cancel. */
-    private void recoverReplacement(EventRecord record) {
-        if (record.getReplacedEventIdsCount() > 0
-                && events.findEvent(record.getReplacedEventIds(0)).isPresent()) {
-            events.putEvent(record.toBuilder()
-                    .setEventNumber(events.listEvents().size() + 1L)
-                    .build());
-        }
-    }
-
     private static void copyRevision(EventRecord record, EventRecord.Builder event) {
         event.setRevision(Math.max(record.getRevision(), event.getRevision()))
                 .setTargetWatts(record.getTargetWatts())
@@ -80,6 +71,10 @@ final class EventRecordMerger {
                 .setEndMillis(record.getEndMillis())
                 .setRestoreWindowMillis(record.getRestoreWindowMillis())
                 .setCommandLimitPercent(record.getCommandLimitPercent())
+                .clearSteps()
+                .addAllSteps(record.getStepsList())
+                .setScope(record.getScope())
+                .setPriority(record.getPriority())
                 .clearAmendedValues()
                 .addAllAmendedValues(record.getAmendedValuesList());
     }

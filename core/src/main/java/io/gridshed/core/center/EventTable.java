@@ -12,7 +12,6 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
-import io.gridshed.core.region.ReplacedEventIds;
 import io.gridshed.core.region.proto.EventSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,15 +29,12 @@ import java.util.function.UnaryOperator;
 public final class EventTable {
     public static final long MAX_DURATION_MILLIS = Duration.ofDays(7).toMillis();
 
-    /** An amended start up to this far in the past means now. An earlier one is more likely a typing error. */
-    private static final long MAX_AMENDED_START_AGE_MILLIS =
-            Duration.ofMinutes(1).toMillis();
-
-    /** Cancel-all includes events this long past their hard end, so that an error of the center's clock omits none. */
+    /** Cancel-all includes an event this long past its hard end if a region, whose clock may differ, has not reported its finish. */
     private static final long CLOCK_ERROR_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
 
     private final LinkedHashMap<String, EventRecord> events = new LinkedHashMap<>();
     private final Set<String> undeliveredEventIds = new LinkedHashSet<>();
+    private final Set<String> unfinishedEventIds = new LinkedHashSet<>();
 
     /** An event state that {@code region} has yet to confirm. */
     public record Delivery(String region, EventSpec spec) {}
@@ -130,8 +126,20 @@ public final class EventTable {
         return Math.max(share.getAppliedRevision(), share.getLostCellRevision());
     }
 
-    static List<String> listReplacedIds(EventRecord event) {
-        return ReplacedEventIds.listAllIds(event.getReplacedEventIdsList(), event.getOmittedReplacedCount());
+    /** Returns whether every region has finished the event. No request can then make it command a device. */
+    public static boolean isFinal(EventRecord event) {
+        return event.getSharesMap().values().stream().allMatch(Share::getIsFinished);
+    }
+
+    /** Returns the events that {@code region} has confirmed, and is not known to have finished. */
+    public List<String> listUnfinishedEventIds(String region) {
+        return unfinishedEventIds.stream()
+                .filter(eventId -> {
+                    Share share =
+                            requireNonNull(events.get(eventId)).getSharesMap().get(region);
+                    return share != null && !share.getIsFinished() && !isUndelivered(share);
+                })
+                .toList();
     }
 
     public static EventSpec createSpec(EventRecord event, Share share) {
@@ -147,12 +155,9 @@ public final class EventTable {
                 .setRampInMillis(event.getRampInMillis())
                 .setCommandLimitPercent(event.getCommandLimitPercent())
                 .setPriority(event.getPriority())
-                .addAllReplacedEventIds(event.getReplacedEventIdsList())
-                .setOmittedReplacedCount(event.getOmittedReplacedCount())
-                .addAllSeriesPeriods(
-                        share.hasSeriesPeriods()
-                                ? share.getSeriesPeriods().getPeriodsList()
-                                : event.getSeriesPeriodsList())
+                .addAllSteps(event.getStepsList())
+                .setIsOutOfScope(share.getIsOutOfScope())
+                .setConfirmedMillis(event.getRevisedMillis())
                 .setIsCancelled(event.getIsCancelled())
                 .setCancelRampMillis(event.getCancelRampMillis())
                 .build();
@@ -165,13 +170,21 @@ public final class EventTable {
             return Optional.of("end=%s must be after the start (%s) and the present time (%s)"
                     .formatted(end, Instant.ofEpochMilli(event.getStartMillis()), Instant.ofEpochMilli(nowMillis)));
         }
-        if (event.getEndMillis() - event.getStartMillis() > MAX_DURATION_MILLIS) {
-            return Optional.of("end=" + end + " must be at most 7 days after the start");
+        if (event.getTargetWatts() == 0) {
+            return Optional.of("Every step above 0 MW ends before the present time (%s)"
+                    .formatted(Instant.ofEpochMilli(nowMillis)));
         }
-        return Optional.empty();
+        return findDurationError(event);
     }
 
-    Decision createEvent(CreateEvent request, long nowMillis) {
+    static Optional<String> findDurationError(EventRecord event) {
+        return event.getEndMillis() - event.getStartMillis() > MAX_DURATION_MILLIS
+                ? Optional.of(
+                        "end=" + Instant.ofEpochMilli(event.getEndMillis()) + " must be at most 7 days after the start")
+                : Optional.empty();
+    }
+
+    Decision createEvent(CreateEvent request, long nowMillis, long earliestMillis) {
         Map<String, Double> capacities = new TreeMap<>(request.getCapacityWattsMap());
         EventRecord draft = request.getEvent().toBuilder()
                 .setQuotedCapacityWatts(capacities.values().stream().reduce(0.0, Double::sum))
@@ -195,28 +208,16 @@ public final class EventTable {
         List<String> warnings =
                 request.hasGuardLimits() ? EventGuards.findWarnings(draft, request.getGuardLimits()) : List.of();
         if (!warnings.isEmpty()) {
-            return EventGuards.requireConfirmation(warnings);
+            return EventGuards.requireConfirmation(warnings, request.getGuardLimits());
         }
-        EventRecord.Builder event = draft.toBuilder().setRevision(1).setEventNumber(events.size() + 1L);
-        RegionShares.splitTarget(draft.getTargetWatts(), capacities).forEach((region, watts) -> {
-            Share.Builder share = Share.newBuilder().setWatts(watts).setRevision(1);
-            if (request.containsSeriesPeriods(region)) {
-                share.setSeriesPeriods(request.getSeriesPeriodsOrThrow(region));
-            }
-            event.putShares(region, share.build());
-        });
-        // The shares are removed after the split, so that no region takes over the part of one that cancelled.
-        listReplacedIds(draft).stream()
-                .flatMap(replacedId -> findEvent(replacedId).stream())
-                .flatMap(replaced ->
-                        Maps.filterValues(replaced.getSharesMap(), Share::getIsCancelledLocally).keySet().stream())
-                .distinct()
-                .filter(capacities::containsKey)
-                .forEach(region -> event.removeShares(region).addLeftOutRegions(region));
-        if (event.getSharesCount() == 0) {
-            return Decisions.refuseAsConflict("regions=%s have cancelled the event that event_id=%s replaces"
-                    .formatted(capacities.keySet(), draft.getEventId()));
-        }
+        EventRecord.Builder event = draft.toBuilder()
+                .setRevision(1)
+                .setRevisedMillis(earliestMillis)
+                .setEventNumber(events.size() + 1L);
+        RegionShares.splitTarget(draft.getTargetWatts(), capacities)
+                .forEach((region, watts) -> event.putShares(
+                        region,
+                        Share.newBuilder().setWatts(watts).setRevision(1).build()));
         return Decision.newBuilder()
                 .addEvents(putEvent(event.build()))
                 .addAllRefusedRegions(unreachable)
@@ -229,91 +230,51 @@ public final class EventTable {
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
         }
-        Map<String, Share> openShares = Maps.filterValues(current.getSharesMap(), share -> !isClosed(share));
-        if (current.getIsCancelled() || current.getEndMillis() <= earliestMillis || openShares.isEmpty()) {
+        if (current.getIsCancelled() || hasEnded(current, earliestMillis)) {
             return Decisions.refuseAsConflict("Cannot amend event_id=%s: it %s"
                     .formatted(
                             request.getEventId(),
                             current.getIsCancelled() ? "is cancelled" : "has ended in every region"));
         }
-        EventRecord.Builder event = current.toBuilder().setRevision(current.getRevision() + 1);
-        if (request.hasTargetWatts()) {
-            event.setTargetWatts(request.getTargetWatts());
-        }
-        if (request.hasStartMillis() && request.getStartMillis() != current.getStartMillis()) {
-            Optional<String> startError = findStartError(current, request.getStartMillis(), nowMillis);
-            if (startError.isPresent()) {
-                return Decisions.refuseAsConflict(startError.get());
-            }
-            event.setStartMillis(Math.max(request.getStartMillis(), nowMillis));
-        }
-        if (request.hasEndMillis()) {
-            event.setEndMillis(request.getEndMillis());
-        }
-        if (request.hasRestoreWindowMillis()) {
-            event.setRestoreWindowMillis(request.getRestoreWindowMillis());
-        }
-        if (request.hasCommandLimitPercent()) {
-            event.setCommandLimitPercent(request.getCommandLimitPercent());
-        }
-        Optional<Decision> refusal = checkAmendment(request, current, event.build(), nowMillis);
-        if (refusal.isPresent()) {
-            return refusal.get();
-        }
-        RefusedAmends.saveValues(current, event);
-        computeAmendedShares(current, openShares, event.getTargetWatts())
-                .forEach((region, watts) -> reviseShare(current, event, region, watts));
-        return Decision.newBuilder().addEvents(putEvent(event.build())).build();
+        // A time that an operator gives is checked against the node's own, since a lower bound would let a past one
+        // through.
+        boolean hasTime = !request.getReplacesAllSteps() && (request.hasStartMillis() || request.hasEndMillis());
+        Decision decision = new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis)
+                .decideAmend();
+        decision.getEventsList().forEach(this::putEvent);
+        return decision;
     }
 
-    private static Map<String, Long> computeAmendedShares(
-            EventRecord current, Map<String, Share> openShares, long targetWatts) {
-        // In a replacement, regions that are cut off or have cancelled may have kept the whole target. Scaling would
-        // give them the whole increase, so the other regions get it, in equal parts.
-        long increaseWatts = targetWatts - current.getTargetWatts();
-        Map<String, Share> confirmedShares = Maps.filterValues(openShares, share -> share.getDeliveredRevision() > 0);
-        Map<String, Share> recipients = confirmedShares.isEmpty() ? openShares : confirmedShares;
-        if (increaseWatts > 0
-                && current.getReplacedEventIdsCount() > 0
-                && recipients.values().stream().allMatch(share -> share.getWatts() == 0)) {
-            Map<String, Long> shares = new TreeMap<>(Maps.transformValues(openShares, Share::getWatts));
-            shares.putAll(RegionShares.splitTarget(increaseWatts, Maps.transformValues(recipients, _ -> 1.0)));
-            return shares;
-        }
-        // Every open share scales by the same factor, so that no region takes over the part of a closed one.
-        long openWatts = openShares.values().stream().mapToLong(Share::getWatts).sum();
-        long newOpenWatts = Math.round((double) openWatts / current.getTargetWatts() * targetWatts);
-        return RegionShares.splitTarget(
-                newOpenWatts, Maps.transformValues(openShares, share -> 1.0 * share.getWatts()));
+    /** Returns whether no region accepts an amend of {@code event} at {@code nowMillis}. */
+    public static boolean hasEnded(EventRecord event, long nowMillis) {
+        return event.getEndMillis() <= nowMillis
+                || event.getSharesMap().values().stream().allMatch(share -> isClosed(share) || share.getIsFinished());
     }
 
-    Decision cancelEvents(CancelEvents request, long nowMillis) {
-        List<EventRecord> selected;
-        if (request.getEventId().isEmpty()) {
-            selected = events.values().stream()
-                    .filter(event -> mayStillCurtail(event, nowMillis))
-                    .toList();
-        } else {
-            selected = findEvent(request.getEventId()).stream().toList();
-            if (selected.isEmpty()) {
-                return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
-            }
-            if (selected.getFirst().getIsCancelled()) {
-                // The operator may not know yet that the event was replaced.
-                selected = events.values().stream()
-                        .filter(event -> event.getEventId().equals(request.getEventId())
-                                || listReplacedIds(event).contains(request.getEventId()))
-                        .toList();
-            }
+    /** @param earliestMillis a lower bound of the present time, which decides what is over */
+    Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis) {
+        List<EventRecord> selected = request.getEventId().isEmpty()
+                ? events.values().stream()
+                        .filter(event -> mayStillCurtail(event, earliestMillis))
+                        .toList()
+                : findEvent(request.getEventId()).stream().toList();
+        if (selected.isEmpty() && !request.getEventId().isEmpty()) {
+            return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
         }
         Decision.Builder decision = Decision.newBuilder();
         selected.forEach(event -> decision.addEvents(cancelEvent(event, request.getRampMillis(), nowMillis)));
         return decision.build();
     }
 
-    boolean mayStillCurtail(EventRecord event, long nowMillis) {
-        return nowMillis < getLatestHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
-                || undeliveredEventIds.contains(event.getEventId());
+    private boolean mayStillCurtail(EventRecord event, long nowMillis) {
+        return !isFinal(event)
+                && (nowMillis < getLatestHardEndMillis(event) + CLOCK_ERROR_MARGIN_MILLIS
+                        || undeliveredEventIds.contains(event.getEventId()));
+    }
+
+    void recordFinish(String eventId, String region) {
+        updateShare(
+                eventId, region, share -> share.toBuilder().setIsFinished(true).build());
     }
 
     void rebalanceShares(RebalanceShares request) {
@@ -438,7 +399,7 @@ public final class EventTable {
                 updateShare(
                         event.getEventId(),
                         region,
-                        share -> isClosed(share)
+                        share -> isClosed(share) || share.getIsFinished()
                                 ? share
                                 : share.toBuilder()
                                         .clearDeliveredRevision()
@@ -455,37 +416,12 @@ public final class EventTable {
         } else {
             undeliveredEventIds.remove(event.getEventId());
         }
+        if (isFinal(event)) {
+            unfinishedEventIds.remove(event.getEventId());
+        } else {
+            unfinishedEventIds.add(event.getEventId());
+        }
         return event;
-    }
-
-    private static Optional<String> findStartError(EventRecord current, long startMillis, long nowMillis) {
-        long beginMillis = current.getStartMillis() - current.getRampInMillis();
-        if (beginMillis <= nowMillis) {
-            return Optional.of("Cannot amend the start of event_id=%s: it began at %s"
-                    .formatted(current.getEventId(), Instant.ofEpochMilli(beginMillis)));
-        }
-        if (startMillis < nowMillis - MAX_AMENDED_START_AGE_MILLIS) {
-            return Optional.of("start=%s is before the present time (%s)"
-                    .formatted(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(nowMillis)));
-        }
-        return Optional.empty();
-    }
-
-    /** Guards only the values that the amend raises, so that reducing a confirmed event needs no confirmation. */
-    private static Optional<Decision> checkAmendment(
-            AmendEvent request, EventRecord current, EventRecord amended, long nowMillis) {
-        Optional<String> timeError = findTimeError(amended, nowMillis);
-        if (timeError.isPresent() || !request.hasGuardLimits()) {
-            return timeError.map(Decisions::refuseAsConflict);
-        }
-        List<String> warnings = new ArrayList<>();
-        if (amended.getTargetWatts() > current.getTargetWatts()) {
-            EventGuards.checkTarget(amended, request.getGuardLimits()).ifPresent(warnings::add);
-        }
-        if (amended.getEndMillis() - amended.getStartMillis() > current.getEndMillis() - current.getStartMillis()) {
-            EventGuards.checkDuration(amended, request.getGuardLimits()).ifPresent(warnings::add);
-        }
-        return warnings.isEmpty() ? Optional.empty() : Optional.of(EventGuards.requireConfirmation(warnings));
     }
 
     /** A second cancel changes the event only if it shortens the ramp. */
@@ -502,8 +438,8 @@ public final class EventTable {
         return putEvent(event.build());
     }
 
-    private static void reviseShare(EventRecord current, EventRecord.Builder event, String region, long watts) {
-        Share share = current.getSharesOrThrow(region);
+    static void reviseShare(EventRecord current, EventRecord.Builder event, String region, long watts) {
+        Share share = current.getSharesOrDefault(region, Share.getDefaultInstance());
         long hardEndMillis =
                 Math.max(share.getHardEndMillis(), computeHardEndMillis(current, current.getCancelMillis()));
         event.putShares(

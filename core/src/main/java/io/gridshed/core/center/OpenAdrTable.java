@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.Decision;
@@ -7,18 +9,13 @@ import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventStep;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BinaryOperator;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -54,99 +51,78 @@ public final class OpenAdrTable {
             return decision;
         }
         changeObject(change.getObject());
-        return decision.toBuilder()
-                .addAllEvents(cancelEach(change.getCancelledEventIdsList(), change.getCancelRampMillis(), nowMillis))
-                .build();
+        Decision.Builder result = decision.toBuilder();
+        for (String eventId : change.getCancelledEventIdsList()) {
+            events.findEvent(eventId)
+                    .filter(event -> !EventTable.isFinal(event))
+                    .ifPresent(event -> result.addEvents(events.cancelEvent(event, 0, nowMillis)));
+        }
+        return result.build();
     }
 
     /**
-     * Applies an operator's cancel, which ends the whole OpenADR event of each dispatch event that it selects.
+     * Applies an operator's cancel, and records it in the OpenADR event of each event that it selects.
      *
      * @param earliestMillis a lower bound of the present time, which decides what is over
      */
     Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis) {
-        String namedId = request.getEventId();
-        Optional<EventRecord> named = events.findEvent(namedId);
-        if (!namedId.isEmpty() && named.isEmpty()) {
-            return events.cancelEvents(request, nowMillis);
-        }
-        Set<String> selectedIds = new LinkedHashSet<>();
-        named.ifPresent(_ -> selectedIds.add(namedId));
-        for (EventRecord event : events.listEvents()) {
-            if (named.isEmpty()
-                    ? events.mayStillCurtail(event, earliestMillis)
-                    : getFirstEventId(event).equals(getFirstEventId(named.get()))
-                            && (earliestMillis < EventTable.getHardEndMillis(event)
-                                    || event.getSharesMap().values().stream().anyMatch(EventTable::isUndelivered))) {
-                selectedIds.add(event.getEventId());
-            }
-        }
+        String eventId = findObject(OpenAdrObject.Type.TYPE_EVENT, request.getEventId())
+                .map(OpenAdrTable::getEventId)
+                .orElse(request.getEventId());
+        Decision decision =
+                events.cancelEvents(request.toBuilder().setEventId(eventId).build(), nowMillis, earliestMillis);
+        Map<String, EventRecord> cancelled = Maps.uniqueIndex(decision.getEventsList(), EventRecord::getEventId);
         for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
             EventLink link = object.getLink();
-            boolean isSelected = link.getEventIdsList().stream().anyMatch(selectedIds::contains)
-                    || (namedId.isEmpty()
-                            && link.getStepsList().stream().anyMatch(step -> earliestMillis < step.getEndMillis()));
-            if (isSelected && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
-                boolean hasEnded = hasEnded(link, earliestMillis);
+            EventRecord event = cancelled.get(getEventId(object));
+            if (event != null && !link.getIsCancelled() && !link.getIsCancelledByOperator()) {
+                boolean hasEnded = event.getEndMillis() <= earliestMillis;
+                // The higher change count refuses a change that was prepared before this one.
+                OpenAdrObject.Builder successor = object.toBuilder().setChangeCount(object.getChangeCount() + 1);
                 // The modification time of a polled event is its server's.
-                long modifiedMillis = object.hasOrigin() || hasEnded
-                        ? object.getModifiedMillis()
-                        : Math.max(nowMillis, object.getModifiedMillis() + 1);
-                updateLink(
-                        object.toBuilder().setModifiedMillis(modifiedMillis).build(),
-                        builder -> builder.setIsCancelledByOperator(true)
-                                .setHasEndedBeforeCancel(hasEnded)
-                                .setRevision(link.getRevision() + (hasEnded ? 0 : 1))
-                                .clearSteps());
-                // A center that is restored from an earlier backup finds the cancel in the newest dispatch event.
-                link.getEventIdsList().reversed().stream().limit(1).forEach(selectedIds::add);
+                if (!object.hasOrigin() && !hasEnded) {
+                    successor.setModifiedMillis(Math.max(nowMillis, object.getModifiedMillis() + 1));
+                }
+                successor
+                        .getLinkBuilder()
+                        .setIsCancelledByOperator(true)
+                        .setHasEndedBeforeCancel(hasEnded)
+                        .setRevision(link.getRevision() + (hasEnded ? 0 : 1));
+                changeObject(successor.build());
             }
-        }
-        return Decision.newBuilder()
-                .addAllEvents(cancelEach(selectedIds, request.getRampMillis(), nowMillis))
-                .build();
-    }
-
-    /** Returns whether the period and every step of {@code link} have ended, and its active dispatch event too. */
-    private boolean hasEnded(EventLink link, long nowMillis) {
-        return link.getPeriodEndMillis() <= nowMillis
-                && link.getStepsList().stream().allMatch(step -> step.getEndMillis() <= nowMillis)
-                && events.findEvent(link.getActiveEventId())
-                        .filter(active -> nowMillis < active.getEndMillis())
-                        .isEmpty();
-    }
-
-    /** Applies an amend, and records when an operator's amend overrides the present step of an OpenADR event. */
-    Decision amendEvent(AmendEvent request, boolean isByOperator, long nowMillis, long earliestMillis) {
-        Decision decision = events.amendEvent(request, nowMillis, earliestMillis);
-        if (isByOperator && !decision.hasRefusal() && (request.hasTargetWatts() || request.hasEndMillis())) {
-            EventRecord amended = decision.getEvents(0);
-            long effectiveMillis = Math.max(nowMillis, amended.getStartMillis());
-            findObject(OpenAdrObject.Type.TYPE_EVENT, getFirstEventId(amended))
-                    .filter(object -> object.getLink().getActiveEventId().equals(request.getEventId()))
-                    .ifPresent(object -> updateLink(object, link -> link.setOperatorAmendMillis(effectiveMillis)));
         }
         return decision;
     }
 
-    /** Returns the records without {@code replaced_event_ids}, which would make a decision quadratic in their count. */
-    private List<EventRecord> cancelEach(Collection<String> eventIds, long rampMillis, long nowMillis) {
-        List<EventRecord> records = new ArrayList<>();
-        for (String eventId : eventIds) {
-            events.findEvent(eventId)
-                    .ifPresent(event -> records.add(events.cancelEvent(event, rampMillis, nowMillis).toBuilder()
-                            .clearReplacedEventIds()
-                            .clearOmittedReplacedCount()
-                            .build()));
-        }
-        return records;
+    /** Returns the identifier of the event that follows {@code object}, or will once a revision sheds. */
+    public static String getEventId(OpenAdrObject object) {
+        return Iterables.getLast(object.getLink().getEventIdsList(), object.getId());
     }
 
-    /** Raises the change count, so that a change that was prepared before this one is refused. */
-    private void updateLink(OpenAdrObject object, Consumer<EventLink.Builder> update) {
-        OpenAdrObject.Builder successor = object.toBuilder().setChangeCount(object.getChangeCount() + 1);
-        update.accept(successor.getLinkBuilder());
-        changeObject(successor.build());
+    /** Applies an amend. An operator's end of an OpenADR event holds until the grid operator's next step that sheds. */
+    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis) {
+        long endMillis = request.getEndMillis();
+        List<EventStep> steps = events.findEvent(request.getEventId())
+                .map(EventRecord::getStepsList)
+                .orElse(List.of());
+        List<EventStep> laterSteps = steps.stream()
+                .dropWhile(step -> step.getStartMillis() < endMillis || step.getWatts() == 0)
+                .toList();
+        boolean keepsLaterSteps = !request.getReplacesAllSteps()
+                && request.getStepsCount() == 0
+                && nowMillis < endMillis
+                && !laterSteps.isEmpty()
+                && findObject(OpenAdrObject.Type.TYPE_EVENT, request.getEventId())
+                        .isPresent();
+        if (!keepsLaterSteps) {
+            return events.amendEvent(request, nowMillis, earliestMillis);
+        }
+        AmendEvent.Builder pause = request.toBuilder().clearEndMillis();
+        if (endMillis < laterSteps.getFirst().getStartMillis()) {
+            pause.addSteps(
+                    EventSteps.createStep(endMillis, laterSteps.getFirst().getStartMillis(), 0));
+        }
+        return events.amendEvent(pause.addAllSteps(laterSteps).build(), nowMillis, earliestMillis);
     }
 
     private void changeObject(OpenAdrObject object) {
@@ -159,41 +135,6 @@ public final class OpenAdrTable {
         List<OpenAdrObject> drained = List.copyOf(changedObjects);
         changedObjects.clear();
         return drained;
-    }
-
-    /** The first dispatch event of an OpenADR event has that event's identifier. */
-    private static String getFirstEventId(EventRecord event) {
-        return event.getReplacedEventIdsCount() == 0 ? event.getEventId() : event.getReplacedEventIds(0);
-    }
-
-    private static int countReplacedEvents(EventRecord event) {
-        return event.getReplacedEventIdsCount() + event.getOmittedReplacedCount();
-    }
-
-    /** Links each event of a backup to the dispatch events that have replaced its own since. Their steps are lost. */
-    void recoverReplacements() {
-        Map<String, EventRecord> newestByFirstId = new HashMap<>();
-        for (EventRecord event : events.listEvents()) {
-            if (event.getReplacedEventIdsCount() > 0) {
-                newestByFirstId.merge(
-                        event.getReplacedEventIds(0),
-                        event,
-                        BinaryOperator.maxBy(Comparator.comparingInt(OpenAdrTable::countReplacedEvents)));
-            }
-        }
-        for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
-            EventRecord newest = newestByFirstId.get(object.getId());
-            if (newest != null
-                    && countReplacedEvents(newest) >= object.getLink().getEventIdsCount()) {
-                EventLink.Builder link = object.getLink().toBuilder()
-                        .clearEventIds()
-                        .addAllEventIds(EventTable.listReplacedIds(newest))
-                        .addEventIds(newest.getEventId())
-                        .setActiveEventId(newest.getEventId())
-                        .clearSteps();
-                putObject(object.toBuilder().setLink(link).build());
-            }
-        }
     }
 
     List<OpenAdrObject> listAllObjects() {

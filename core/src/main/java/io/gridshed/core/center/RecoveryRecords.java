@@ -93,7 +93,10 @@ final class RecoveryRecords {
                 .forEach(token -> sendToken(List.of(region), token));
         center.getOpenAdr().listAllObjects().stream()
                 .filter(object -> object.getType() == OpenAdrObject.Type.TYPE_PROGRAM
-                        || object.getLink().getStepsList().stream().anyMatch(step -> nowMillis < step.getEndMillis()))
+                        || center.getEvents()
+                                .findEvent(OpenAdrTable.getEventId(object))
+                                .filter(event -> nowMillis < event.getEndMillis())
+                                .isPresent())
                 .forEach(object -> sendObject(List.of(region), object));
     }
 

@@ -19,6 +19,10 @@ final class RefusedAmends {
                 .setRestoreWindowMillis(current.getRestoreWindowMillis())
                 .setRampInMillis(current.getRampInMillis())
                 .setCommandLimitPercent(current.getCommandLimitPercent())
+                .addAllSteps(current.getStepsList())
+                .setPriority(current.getPriority())
+                .setScope(current.getScope())
+                .addAllNamedRegions(current.getNamedRegionsList())
                 .putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
     }
 
@@ -41,7 +45,17 @@ final class RefusedAmends {
                             .setEndMillis(values.getEndMillis())
                             .setRestoreWindowMillis(values.getRestoreWindowMillis())
                             .setRampInMillis(values.getRampInMillis())
-                            .setCommandLimitPercent(values.getCommandLimitPercent());
+                            .setCommandLimitPercent(values.getCommandLimitPercent())
+                            .clearSteps()
+                            .addAllSteps(values.getStepsList());
+                    if (values.hasPriority()) {
+                        reverted.setPriority(values.getPriority());
+                    }
+                    if (values.hasScope()) {
+                        reverted.setScope(values.getScope())
+                                .clearNamedRegions()
+                                .addAllNamedRegions(values.getNamedRegionsList());
+                    }
                     values.getShareWattsMap()
                             .forEach((region, watts) -> reverted.putShares(
                                     region,

@@ -94,10 +94,12 @@ final class EventIndex {
                     toSeconds(Math.max(change.timeMillis(), change.notBeforeMillis() == 0 ? 0 : beginMillis));
             RoaringBitmap added = RoaringBitmap.and(change.addedDevices(), strata.getCandidates());
             started.or(added);
+            boolean isOfPresentOccurrence =
+                    change.logIndex() > event.getSpec().getPosition().getOccurrenceLogIndex();
             added.forEach((int deviceIndex) -> {
                 int slot = getSlot(deviceIndex);
                 lastChangeIndexes[slot] = indexedChangeCount;
-                startCounts[slot]++;
+                startCounts[slot] = (byte) (isOfPresentOccurrence ? startCounts[slot] + 1 : 0);
                 // indexLimits replaces this by the device's rotation time.
                 rotationSeconds[slot] = beginSeconds;
             });

@@ -69,14 +69,7 @@ public final class RoundPlanner {
         CapacityQuote.Builder quote = CapacityQuotes.createQuote(spec, survey, supply, curves, settings)
                 .setCandidateCount(availability.eligible().getCardinality())
                 .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis));
-        state.findEvent(spec.getPredecessorEventId())
-                .map(RegionEvent::assignedDevices)
-                .filter(assigned -> !assigned.isEmpty())
-                .ifPresent(assigned -> {
-                    RoaringBitmap omitted = state.findDevicesInScope(spec.getScope(), availability.eligible());
-                    quote.setOmittedPredecessorFraction(
-                            (double) RoaringBitmap.andCardinality(assigned, omitted) / assigned.getCardinality());
-                });
+
         return quote.build();
     }
 
@@ -148,6 +141,7 @@ public final class RoundPlanner {
         var round = RoundEntry.newBuilder()
                 .setEventId(spec.getEventId())
                 .setEventRevision(spec.getRevision())
+                .setStepLogIndex(spec.getPosition().getStepLogIndex())
                 .setPreviousRoundNumber(event.getRoundNumber())
                 .setAddedDevices(Bitmaps.encodeBitmap(added))
                 .setReleasedDevices(Bitmaps.encodeBitmap(released))

@@ -1,17 +1,15 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.EventPriorities;
+import io.gridshed.core.region.EventScopes;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -43,12 +41,14 @@ public final class RoundQueue {
         }
     }
 
-    /** Returns whether {@code event} is running, and its newest revision has had no round. */
+    /** Returns whether {@code event} is running, and its newest revision or step has had no round. */
     public static boolean isChanged(RegionEvent event) {
         return event.isRunning()
                 && (event.rounds().isEmpty()
                         || event.rounds().getLast().eventRevision()
-                                != event.getSpec().getRevision());
+                                != event.getSpec().getRevision()
+                        || event.rounds().getLast().change().logIndex()
+                                < event.getSpec().getPosition().getStepLogIndex());
     }
 
     /** Requests a round, unless one for this revision of the event is waiting or running. */
@@ -86,19 +86,8 @@ public final class RoundQueue {
                 && competing.size() < MAX_CONCURRENT_COUNT
                 && competing.stream()
                         .allMatch(running -> running.isUrgent() == request.isUrgent()
-                                && areDisjoint(
+                                && EventScopes.areDisjoint(
                                         running.spec().getScope(),
                                         request.spec().getScope()));
-    }
-
-    private static boolean areDisjoint(EventScope first, EventScope second) {
-        return excludeEachOther(first.getFeedersList(), second.getFeedersList())
-                || excludeEachOther(first.getSubstationsList(), second.getSubstationsList())
-                || excludeEachOther(first.getDeviceTypesList(), second.getDeviceTypesList());
-    }
-
-    /** An empty list admits every value. */
-    private static <T> boolean excludeEachOther(List<T> first, List<T> second) {
-        return !first.isEmpty() && !second.isEmpty() && Collections.disjoint(Set.copyOf(first), second);
     }
 }

@@ -30,7 +30,7 @@ public final class RoundSchedule {
 
     private RoundSchedule() {}
 
-    /** Returns whether {@code event} needs a round now. A new event or revision needs one at once. */
+    /** Returns whether {@code event} needs a round now. A new event, revision or step needs one at once. */
     public static boolean isRoundDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
         return event.isRunning()
                 && nowMillis < event.getSpec().getEndMillis()
@@ -53,8 +53,7 @@ public final class RoundSchedule {
     }
 
     private static long getNextRoundMillis(RegionEvent event, DispatchSettings settings) {
-        EventSpec spec = event.getSpec();
-        if (event.rounds().isEmpty() || event.rounds().getLast().eventRevision() != spec.getRevision()) {
+        if (RoundQueue.isChanged(event)) {
             return 0;
         }
         long lastRoundMillis = event.controllerState().getTimeMillis();

@@ -19,7 +19,7 @@ final class BackdatedCancel {
         this.data = data;
         this.cancelMillis = cancelMillis;
         eventIds = data.events.getEvents().stream()
-                .filter(event -> event.getHardEndMillis() > cancelMillis && !event.wasFinishedBy(cancelMillis))
+                .filter(event -> event.getLastHardEndMillis() > cancelMillis && !event.wasFinishedBy(cancelMillis))
                 .map(RegionEvent::getEventId)
                 .toList();
     }

@@ -3,7 +3,10 @@ package io.gridshed.core.region;
 import io.gridshed.core.region.proto.EventSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * When an event's commands took effect. A revision changes nothing before the time at which the region applied it, so
@@ -14,12 +17,19 @@ public final class CommandTimes {
     private record Restore(long timeMillis, long startMillis, long windowMillis, boolean isCancel) {}
 
     private final RegionEvent event;
+    private final List<EventRevision> revisions;
     private final List<Restore> restores = new ArrayList<>();
 
+    /** Returns times that span all occurrences: the start is that of the first, and the ends are those of the last. */
     public CommandTimes(RegionEvent event) {
+        this(event, event.revisions());
+    }
+
+    private CommandTimes(RegionEvent event, List<EventRevision> revisions) {
         this.event = event;
+        this.revisions = revisions;
         EventSpec previous = null;
-        for (EventRevision revision : event.revisions()) {
+        for (EventRevision revision : revisions) {
             EventSpec spec = revision.spec();
             if (previous == null
                     || spec.getEndMillis() != previous.getEndMillis()
@@ -27,12 +37,26 @@ public final class CommandTimes {
                 restores.add(
                         new Restore(revision.timeMillis(), spec.getEndMillis(), spec.getRestoreWindowMillis(), false));
             }
-            if (revision.cancelMillis() != 0) {
-                long rampMillis = revision.timeMillis() + spec.getCancelRampMillis() - revision.cancelMillis();
-                restores.add(new Restore(revision.timeMillis(), revision.cancelMillis(), rampMillis, true));
-            }
             previous = spec;
         }
+        // A backdated cancel also cuts the occurrences before its own.
+        for (EventRevision revision : event.revisions()) {
+            if (revision.cancelMillis() != 0) {
+                long rampMillis =
+                        revision.timeMillis() + revision.spec().getCancelRampMillis() - revision.cancelMillis();
+                restores.add(new Restore(revision.timeMillis(), revision.cancelMillis(), rampMillis, true));
+            }
+        }
+    }
+
+    /** Returns the times of each occurrence of {@code event}, by the log index at which it resumed the event; the first has 0. */
+    public static NavigableMap<Long, CommandTimes> splitByOccurrence(RegionEvent event) {
+        return event.revisions().stream()
+                .collect(Collectors.groupingBy(
+                        revision -> revision.spec().getPosition().getOccurrenceLogIndex(),
+                        TreeMap::new,
+                        Collectors.collectingAndThen(
+                                Collectors.toList(), revisions -> new CommandTimes(event, revisions))));
     }
 
     /** Returns when the first devices begin under the newest revision of {@code event}. */
@@ -52,7 +76,7 @@ public final class CommandTimes {
 
     /** Returns when the target began to hold. It is not before {@link #getEndMillis} if the event ended before its start. */
     public long getStartMillis() {
-        EventRevision first = event.revisions().getFirst();
+        EventRevision first = revisions.getFirst();
         return followAmends(
                 first.logIndex(),
                 Math.max(first.timeMillis(), first.spec().getStartMillis()),
@@ -92,7 +116,7 @@ public final class CommandTimes {
     private long followAmends(long logIndex, long plannedMillis, ToLongFunction<EventRevision> getSpecifiedMillis) {
         long millis = plannedMillis;
         long previousMillis = 0;
-        for (EventRevision revision : event.revisions()) {
+        for (EventRevision revision : revisions) {
             if (revision.timeMillis() >= millis) {
                 break;
             }

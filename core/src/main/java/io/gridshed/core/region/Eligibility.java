@@ -22,7 +22,6 @@ final class Eligibility {
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap chargedDevices;
     private final RoaringBitmap exhaustedDevices;
-    private final ContinuedEvents continuedEvents;
 
     Eligibility(RegionData data, EventSpec spec, long timeMillis) {
         this.data = data;
@@ -37,10 +36,8 @@ final class Eligibility {
         chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
-        continuedEvents =
-                ContinuedEvents.findContinuedEvents(data.events, spec).withAdoptedCharges(data.adoptedCharges);
+
         data.adoptedCharges.getLimitCohorts(eventId).forEach(this::addCharges);
-        continuedEvents.limitCohorts().forEach(this::addCharges);
     }
 
     private void addCharges(long limitEndMillis, RoaringBitmap devices) {
@@ -48,10 +45,6 @@ final class Eligibility {
         if (limitEndMillis <= timeMillis) {
             exhaustedDevices.or(devices);
         }
-    }
-
-    ContinuedEvents getContinuedEvents() {
-        return continuedEvents;
     }
 
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
@@ -206,9 +199,6 @@ final class Eligibility {
         return !isSeasonLimitReached
                 && (!isResting
                         // Its event has added it again since the release, so isObtainableFrom decides.
-                        || isCurtailed(deviceIndex)
-                        || continuedEvents
-                                .eventIds()
-                                .contains(data.shadows.getShadow(deviceIndex).getEventId()));
+                        || isCurtailed(deviceIndex));
     }
 }

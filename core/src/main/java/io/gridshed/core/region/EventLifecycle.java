@@ -8,13 +8,15 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Creates, amends, cancels, renews and ends events.
  *
- * <p>The phase moves from running to restoring to finished, may skip restoring, and never goes back.
+ * <p>The phase moves from running to restoring to finished, and may skip restoring. An occurrence that ends before the event
+ * does leads to paused instead, from which {@link ResumeRule} lets the event run again. A finished event stays finished.
  */
 final class EventLifecycle {
     private final RegionData data;
@@ -26,28 +28,86 @@ final class EventLifecycle {
     }
 
     /** Applies the center's state of an event. An old revision, or an amend after a cancel or the end, is ignored. */
-    void deliverSpec(EventSpec spec) {
-        TrackedEvent tracked = data.events.findEvent(spec.getEventId()).orElse(null);
-        if (spec.getIsCancelled()) {
-            cancelEvent(spec, false);
-        } else if (tracked == null && data.auditLog.hasCancelOfPredecessor(spec)) {
-            // The center created this replacement before it learned of the regional cancel.
-            cancelEvent(spec.toBuilder().setIsCancelled(true).build(), true);
-        } else if (tracked == null) {
-            data.events.putEvent(TrackedEvent.createEvent(
-                    createRunningRevision(spec),
-                    createSchedule(spec, context.timeMillis()).build()));
-        } else if (isAmendable(tracked)
-                && spec.getRevision() > tracked.event().getSpec().getRevision()) {
-            data.events.putEvent(amendEvent(tracked, spec));
+    void deliverSpec(EventSpec delivered) {
+        EventSpec whole = delivered.toBuilder().clearConfirmedMillis().build();
+        TrackedEvent known = data.events.findEvent(whole.getEventId()).orElse(null);
+        if (whole.getIsCancelled()) {
+            cancelEvent(whole, false);
+        } else if (known == null) {
+            putConfirmedEvent(createEvent(whole), delivered.getConfirmedMillis());
+        } else if (isAmendable(known)
+                && whole.getRevision() >= known.event().getSpec().getRevision()) {
+            putConfirmedEvent(
+                    whole.getRevision() > known.event().getSpec().getRevision() ? amendSteps(known, whole) : known,
+                    Math.max(delivered.getConfirmedMillis(), known.schedule().getConfirmedMillis()));
         }
+    }
+
+    private void putConfirmedEvent(TrackedEvent tracked, long confirmedMillis) {
+        data.events.putEvent(tracked.withSchedule(
+                tracked.schedule().toBuilder().setConfirmedMillis(Math.min(confirmedMillis, context.timeMillis()))));
+    }
+
+    private TrackedEvent createEvent(EventSpec whole) {
+        StepSelector selector = createSelector(whole);
+        EventSpec first = selector.selectFirstStep().orElse(null);
+        if (first != null) {
+            return TrackedEvent.createEvent(
+                    createRunningRevision(first),
+                    createSchedule(first, context.timeMillis()).build());
+        }
+        EventSpec paused = selector.stopOccurrence(
+                whole.toBuilder().clearRestoreWindowMillis().build());
+        return TrackedEvent.createEvent(
+                new EventRevision(
+                        context.logIndex(), context.timeMillis(), paused, EventPhase.EVENT_PHASE_PAUSED, 0, false),
+                EventSchedule.newBuilder().setFinishMillis(whole.getEndMillis()).build());
+    }
+
+    private TrackedEvent amendSteps(TrackedEvent tracked, EventSpec whole) {
+        RegionEvent event = tracked.event();
+        if (EventSteps.isConstant(whole) && !event.getSpec().hasPosition()) {
+            return amendEvent(tracked, createRunningRevision(whole));
+        }
+        StepSelector selector = createSelector(whole);
+        Optional<EventSpec> continued =
+                selector.selectContinuedStep(event.getSpec()).filter(_ -> event.isRunning());
+        if (continued.isPresent()) {
+            return amendEvent(tracked, createRunningRevision(continued.get()));
+        }
+        EventSpec stopped = selector.stopOccurrence(event.getSpec());
+        return RegionEvent.computeScheduledHardEndMillis(stopped) <= context.timeMillis()
+                ? finishOccurrence(tracked, stopped)
+                : amendEvent(tracked, deriveRevision(event, stopped, EventPhase.EVENT_PHASE_RESTORING));
+    }
+
+    /** Releases every device. The event pauses if {@code spec} lets it resume, and otherwise finishes. */
+    private TrackedEvent finishOccurrence(TrackedEvent tracked, EventSpec spec) {
+        RegionEvent event = tracked.event();
+        EventRevision pause = deriveRevision(event, spec, EventPhase.EVENT_PHASE_PAUSED);
+        return releaseAllDevices(
+                pause.isOpen() && !tracked.schedule().getIsRenewalSuspended()
+                        ? tracked.withRevision(pause)
+                                .withSchedule(tracked.schedule().toBuilder()
+                                        .setFinishMillis(
+                                                EventSteps.getWholeSpec(spec).getEndMillis()))
+                        : tracked.withRevision(deriveRevision(event, spec, EventPhase.EVENT_PHASE_FINISHED)),
+                event.getCancelMillis() == 0
+                        ? AssignmentCause.ASSIGNMENT_CAUSE_EVENT_END
+                        : AssignmentCause.ASSIGNMENT_CAUSE_CANCEL);
+    }
+
+    private StepSelector createSelector(EventSpec spec) {
+        return new StepSelector(EventSteps.getWholeSpec(spec), context.logIndex(), context.timeMillis());
     }
 
     /** After an outage, an amend can arrive before the time advance that ends the event. */
     private boolean isAmendable(TrackedEvent tracked) {
-        long endMillis = Math.min(
-                tracked.event().getSpec().getEndMillis(), tracked.schedule().getFinishMillis());
-        return tracked.event().isRunning() && context.timeMillis() < endMillis;
+        EventSchedule schedule = tracked.schedule();
+        return tracked.event().isOpen()
+                && context.timeMillis()
+                        < EventSteps.getWholeSpec(tracked.event().getSpec()).getEndMillis()
+                && (!schedule.getIsRenewalSuspended() || context.timeMillis() < schedule.getFinishMillis());
     }
 
     /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
@@ -142,6 +202,8 @@ final class EventLifecycle {
     static boolean isWorkDue(TrackedEvent tracked, long timeMillis) {
         return timeMillis >= tracked.schedule().getFinishMillis()
                 || isEndDue(tracked.event(), timeMillis)
+                || isStepDue(tracked.event(), timeMillis)
+                || ResumeRule.isResumeDue(tracked, timeMillis)
                 || isRenewalDue(tracked, timeMillis)
                 || RoaringBitmap.intersects(
                         tracked.findExhaustedDevices(timeMillis),
@@ -157,12 +219,18 @@ final class EventLifecycle {
         TrackedEvent tracked = isElapsedTimeInDoubt ? suspendRenewals(original) : original;
         RegionEvent event = tracked.event();
         if (timeMillis >= tracked.schedule().getFinishMillis()) {
-            data.events.putEvent(releaseAllDevices(
-                    tracked.withRevision(deriveRevision(event, event.getSpec(), EventPhase.EVENT_PHASE_FINISHED)),
-                    event.getCancelMillis() == 0
-                            ? AssignmentCause.ASSIGNMENT_CAUSE_EVENT_END
-                            : AssignmentCause.ASSIGNMENT_CAUSE_CANCEL));
+            data.events.putEvent(finishOccurrence(tracked, event.getSpec()));
             return;
+        }
+        if (ResumeRule.isResumeDue(tracked, timeMillis)) {
+            EventSpec step = createSelector(event.getSpec()).selectResumedStep();
+            tracked = tracked.withRevision(createRunningRevision(step))
+                    .withSchedule(tracked.schedule().toBuilder()
+                            .setFinishMillis(RegionEvent.computeScheduledHardEndMillis(step)));
+        } else if (isStepDue(event, timeMillis)) {
+            tracked = tracked.withRevision(createRunningRevision(createSelector(event.getSpec())
+                    .selectContinuedStep(event.getSpec())
+                    .orElseThrow()));
         }
         // Nothing is sent at the end: each lease already expires at the device's offset in the restore window.
         if (isEndDue(event, timeMillis)) {
@@ -176,9 +244,10 @@ final class EventLifecycle {
         data.events.putEvent(isRenewalDue(tracked, timeMillis) ? renewLeases(tracked) : tracked);
     }
 
-    private TrackedEvent amendEvent(TrackedEvent tracked, EventSpec spec) {
+    private TrackedEvent amendEvent(TrackedEvent tracked, EventRevision revision) {
+        EventSpec spec = revision.spec();
         EventSpec previous = tracked.event().getSpec();
-        TrackedEvent amended = tracked.withRevision(createRunningRevision(spec));
+        TrackedEvent amended = tracked.withRevision(revision);
         if (!spec.getScope().equals(previous.getScope())) {
             RoaringBitmap outOfScope = Bitmaps.filterBitmap(
                     amended.event().assignedDevices(),
@@ -319,6 +388,10 @@ final class EventLifecycle {
         return EventSchedule.newBuilder()
                 .setRenewalMillis(renewalMillis)
                 .setFinishMillis(RegionEvent.computeScheduledHardEndMillis(spec));
+    }
+
+    private static boolean isStepDue(RegionEvent event, long timeMillis) {
+        return event.isRunning() && StepSelector.isStepDue(event.getSpec(), timeMillis);
     }
 
     private static boolean isEndDue(RegionEvent event, long timeMillis) {

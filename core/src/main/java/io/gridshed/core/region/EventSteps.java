@@ -31,6 +31,11 @@ public final class EventSteps {
         return spec.hasPosition() ? spec.getPosition().getWholeSpec() : spec;
     }
 
+    /** Returns whether the region has one target from the start of {@code whole} to its end. */
+    static boolean isConstant(EventSpec whole) {
+        return whole.getStepsCount() == 0 && !whole.getIsOutOfScope();
+    }
+
     /** Returns the region's target at {@code timeMillis}, without a ramp-in. It is 0 in a gap and outside the event. */
     public static long getTargetWatts(EventSpec spec, long timeMillis) {
         EventSpec whole = getWholeSpec(spec);
@@ -79,6 +84,9 @@ public final class EventSteps {
     /** Returns the steps over all regions. A constant target is one step, which is no gap even if the total is unknown. */
     static List<EventStep> listSteps(EventSpec spec) {
         EventSpec whole = getWholeSpec(spec);
+        if (whole.getIsOutOfScope()) {
+            return List.of(createStep(whole.getStartMillis(), whole.getEndMillis(), 0));
+        }
         return whole.getStepsCount() > 0
                 ? whole.getStepsList()
                 : List.of(createStep(

@@ -7,11 +7,9 @@ import com.google.common.collect.ImmutableMap;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
-import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -45,29 +43,6 @@ final class EventStore {
 
     Optional<TrackedEvent> findEvent(String eventId) {
         return Optional.ofNullable(events.get(eventId));
-    }
-
-    /** Returns {@code eventId} and the identifiers of the events that it replaces. */
-    List<String> listWithReplacedIds(String eventId) {
-        return Stream.concat(
-                        Stream.of(eventId),
-                        findEvent(eventId).stream()
-                                .flatMap(tracked -> ReplacedEventIds.listAllIds(
-                                        tracked.event().getSpec())
-                                        .stream()))
-                .toList();
-    }
-
-    /** Returns {@code eventId} and the identifiers of the unfinished events that replace it. */
-    List<String> listWithReplacementIds(String eventId) {
-        return Stream.concat(
-                        Stream.of(eventId),
-                        getUnfinishedEvents().stream()
-                                .map(tracked -> tracked.event().getSpec())
-                                .filter(spec ->
-                                        ReplacedEventIds.listAllIds(spec).contains(eventId))
-                                .map(EventSpec::getEventId))
-                .toList();
     }
 
     ImmutableList<RegionEvent> getEvents() {

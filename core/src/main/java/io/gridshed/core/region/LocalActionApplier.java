@@ -76,9 +76,7 @@ final class LocalActionApplier {
             case CANCEL -> {
                 LocalCancel cancel = cancelEvents(action.getCancel());
                 record.getActionBuilder().setCancel(cancel);
-                // The cancel of a restore or a reset has no token, and its rebuild resumes the events that it omits.
-                record.setCoversLaterRuns(
-                        cancel.getIsForAllEvents() && !action.getTokenId().isEmpty());
+
                 cancel.getEventIdsList()
                         .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
             }
@@ -129,8 +127,7 @@ final class LocalActionApplier {
 
     /** Returns {@code cancel} with the identifiers of all events that it concerned. */
     private LocalCancel cancelEvents(LocalCancel cancel) {
-        Set<String> eventIds = new LinkedHashSet<>();
-        cancel.getEventIdsList().forEach(eventId -> eventIds.addAll(data.events.listWithReplacementIds(eventId)));
+        Set<String> eventIds = new LinkedHashSet<>(cancel.getEventIdsList());
         if (cancel.getIsForAllEvents()) {
             data.events
                     .getUnfinishedEvents()

@@ -26,7 +26,7 @@ final class RegionData {
     final ShadowStore shadows = new ShadowStore();
     final EventStore events = new EventStore(devices, shadows, this::filterDevicesWithRest);
     final ProgramStore programs = new ProgramStore(devices, events);
-    final RestrictionStore restrictions = new RestrictionStore(events);
+    final RestrictionStore restrictions = new RestrictionStore();
     final AdoptedChargeStore adoptedCharges = new AdoptedChargeStore();
     final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();

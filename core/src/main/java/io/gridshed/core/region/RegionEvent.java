@@ -63,7 +63,7 @@ public record RegionEvent(
      */
     public int getEffectiveRevision() {
         return revisions.stream()
-                .filter(revision -> revision.phase() != EventPhase.EVENT_PHASE_RUNNING)
+                .filter(revision -> !revision.isOpen())
                 .findFirst()
                 .orElseGet(revisions::getLast)
                 .spec()
@@ -77,6 +77,11 @@ public record RegionEvent(
     /** Returns whether the event accepts rounds. It does so before its start too. */
     public boolean isRunning() {
         return getPhase() == EventPhase.EVENT_PHASE_RUNNING;
+    }
+
+    /** Returns whether the event accepts rounds, or is in a gap after which it can resume. Once false, it stays so. */
+    public boolean isOpen() {
+        return revisions.getLast().isOpen();
     }
 
     /** Returns whether the event had released its last device, for good, by {@code timeMillis}. A later cancel has no effect. */
@@ -101,7 +106,12 @@ public record RegionEvent(
         return spec.getEndMillis() + spec.getRestoreWindowMillis();
     }
 
-    /** Returns the end of the restore window or, if that is earlier, of a cancel's ramp. */
+    /** Returns the time after which no occurrence of the event curtails. */
+    public long getLastHardEndMillis() {
+        return isOpen() ? computeScheduledHardEndMillis(EventSteps.getWholeSpec(getSpec())) : getHardEndMillis();
+    }
+
+    /** Returns the end of the present occurrence's restore window or, if that is earlier, of a cancel's ramp. */
     public long getHardEndMillis() {
         return revisions.stream()
                 .filter(revision -> revision.spec().getIsCancelled())

@@ -10,6 +10,7 @@ import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.PresenceEntry;
@@ -72,6 +73,14 @@ public final class RegionInputs {
         checkRange("end_millis", spec.getEndMillis(), spec.getStartMillis(), MAX_TIME_MILLIS);
         checkDuration("restore_window_millis", spec.getRestoreWindowMillis());
         checkDuration("ramp_in_millis", spec.getRampInMillis());
+        checkArgument(!spec.hasPosition(), "position is set in a delivery");
+        long previousEndMillis = Long.MIN_VALUE;
+        for (EventStep step : spec.getStepsList()) {
+            checkRange("steps.start_millis", step.getStartMillis(), previousEndMillis, step.getEndMillis());
+            checkRange("steps.end_millis", step.getEndMillis(), step.getStartMillis(), spec.getEndMillis());
+            checkRange("steps.watts", step.getWatts(), 0, Long.MAX_VALUE);
+            previousEndMillis = step.getEndMillis();
+        }
         spec.getScope().getDeviceTypesList().forEach(RegionInputs::checkDeviceType);
         checkActions(spec.getActions());
     }

@@ -5,6 +5,7 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceField;
@@ -323,6 +324,19 @@ public final class RegionStateMachine implements RegionState {
                 .flatMap(event -> data.candidates
                         .findTable(compact.getDerivation().getTableLogIndex())
                         .map(event::createRoundBasis));
+    }
+
+    public List<String> listUnfinishedEventIds() {
+        return Lists.transform(
+                data.events.getUnfinishedEvents(), tracked -> tracked.event().getEventId());
+    }
+
+    /** Returns the events that the center should confirm at {@code timeMillis}; see {@link ResumeRule}. */
+    public List<String> listUnconfirmedEventIds(long timeMillis) {
+        return data.events.getUnfinishedEvents().stream()
+                .filter(tracked -> ResumeRule.isConfirmationDue(tracked, timeMillis))
+                .map(tracked -> tracked.event().getEventId())
+                .toList();
     }
 
     public RegionHeader getHeader() {

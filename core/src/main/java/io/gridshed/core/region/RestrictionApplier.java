@@ -95,9 +95,9 @@ final class RestrictionApplier {
         if (restriction.getEventId().isEmpty()) {
             data.events.releaseFromAllEvents(devices, cause, context);
         } else {
-            data.events.listWithReplacementIds(restriction.getEventId()).stream()
-                    .flatMap(eventId -> data.events.findEvent(eventId).stream())
-                    .forEach(tracked -> data.events.stageRelease(tracked.event(), devices, cause, context));
+            data.events
+                    .findEvent(restriction.getEventId())
+                    .ifPresent(tracked -> data.events.stageRelease(tracked.event(), devices, cause, context));
         }
     }
 }

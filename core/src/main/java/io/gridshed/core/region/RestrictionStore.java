@@ -68,22 +68,17 @@ final class RestrictionStore {
     private final Set<String> removedIds = new LinkedHashSet<>();
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
-    private final EventStore events;
 
     private volatile long earliestEndMillis = Long.MAX_VALUE;
-
-    RestrictionStore(EventStore events) {
-        this.events = events;
-    }
 
     RoaringBitmap getExemptDevices() {
         return devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_EXEMPTION, ""), NO_DEVICES);
     }
 
-    /** Returns a new bitmap of the {@code candidates} whose opt-out is standing, or names {@code eventId} or an event that it replaces. */
+    /** Returns a new bitmap of the {@code candidates} whose opt-out is standing, or names {@code eventId}. */
     RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap candidates) {
         var devices = new RoaringBitmap();
-        Stream.concat(Stream.of(""), events.listWithReplacedIds(eventId).stream())
+        Stream.of("", eventId)
                 .map(id -> new Effect(RestrictionKind.RESTRICTION_KIND_OPT_OUT, id))
                 .forEach(effect ->
                         devices.or(RoaringBitmap.and(candidates, devicesByEffect.getOrDefault(effect, NO_DEVICES))));

@@ -76,8 +76,7 @@ final class RoundApplier {
                 data, event.getEventId(), added, context.timeMillis(), round.getNotBeforeMillis()));
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
-        EventUsage usage = new UsageApplier(data, context)
-                .chargeDevices(tracked, eligibility.getContinuedEvents(), added, round.getNotBeforeMillis());
+        EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
         data.events.commandRelease(event, released, context);
         if (eligibility.hasOtherEvents()) {
             displaceDevices(added);
@@ -133,6 +132,12 @@ final class RoundApplier {
                     Rejection.REJECTION_STALE_REVISION,
                     "event_revision=" + round.getEventRevision() + "; expected " + spec.getRevision());
         }
+        if (round.getStepLogIndex() != spec.getPosition().getStepLogIndex()) {
+            return createRejection(
+                    Rejection.REJECTION_STALE_REVISION,
+                    "step_log_index=" + round.getStepLogIndex() + "; expected "
+                            + spec.getPosition().getStepLogIndex());
+        }
         if (round.getPreviousRoundNumber() != event.getRoundNumber()) {
             return createRejection(
                     Rejection.REJECTION_STALE_ROUND,
@@ -165,7 +170,6 @@ final class RoundApplier {
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
         SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.withLimitCohorts(
                         data.adoptedCharges.getLimitCohorts(round.getEventId()))
-                .withLimitCohorts(eligibility.getContinuedEvents().limitCohorts())
                 .limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
         if (!eligibility.hasDurationLimits()

@@ -9,7 +9,6 @@ import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.TransferRecord;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -61,17 +60,13 @@ final class SeasonCounter {
                 continue;
             }
             int hash = EventDateLists.hashEventId(event.getEventId());
-            List<Integer> continuedHashes =
-                    ContinuedEvents.findContinuedEvents(events, event.getSpec()).eventIds().stream()
-                            .map(EventDateLists::hashEventId)
-                            .toList();
+
             groupByBegin(events, event, members)
                     .forEach((beginMillis, cohort) -> cohort.forEach((int deviceIndex) -> {
                         Map<Integer, Long> begins = requireNonNull(beginsByDevice.get(deviceIndex));
-                        if (continuedHashes.stream().noneMatch(begins::containsKey)) {
-                            // An earlier region's date can be that of a begin which was postponed since.
-                            begins.merge(hash, beginMillis, Math::max);
-                        }
+
+                        // An earlier region's date can be that of a begin which was postponed since.
+                        begins.merge(hash, beginMillis, Math::max);
                     }));
         }
         return beginsByDevice;
@@ -82,8 +77,7 @@ final class SeasonCounter {
             EventStore events, RegionEvent event, RoaringBitmap members) {
         RoaringBitmap undated = RoaringBitmap.and(
                 members, events.findEvent(event.getEventId()).orElseThrow().findChargedDevices());
-        undated.andNot(
-                ContinuedEvents.findContinuedEvents(events, event.getSpec()).findChargedDevices());
+
         var times = new CommandTimes(event);
         SortedMap<Long, RoaringBitmap> cohorts = new TreeMap<>();
         var unstarted = new RoaringBitmap();

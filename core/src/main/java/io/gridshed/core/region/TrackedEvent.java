@@ -47,7 +47,10 @@ record TrackedEvent(
 
     TrackedEvent withRevision(EventRevision revision) {
         return withEvent(new RegionEvent(
-                appendElement(event.revisions(), revision),
+                ImmutableList.<EventRevision>builder()
+                        .addAll(event.revisions().subList(0, event.revisions().size() - 1))
+                        .add(event.revisions().getLast().withoutSteps(), revision)
+                        .build(),
                 event.rounds(),
                 event.changes(),
                 event.design(),

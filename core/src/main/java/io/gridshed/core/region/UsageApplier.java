@@ -32,11 +32,10 @@ final class UsageApplier {
     }
 
     /** Charges those of {@code added} that the event has not charged. Call it before their shadows change. */
-    EventUsage chargeDevices(
-            TrackedEvent tracked, ContinuedEvents continued, RoaringBitmap added, long notBeforeMillis) {
+    EventUsage chargeDevices(TrackedEvent tracked, RoaringBitmap added, long notBeforeMillis) {
         RoaringBitmap charged = RoaringBitmap.andNot(added, tracked.findChargedDevices());
         charged.andNot(data.adoptedCharges.findChargedDevices(tracked.event().getEventId()));
-        charged.andNot(continued.findChargedDevices());
+
         charged.forEach((int deviceIndex) -> changeEventCount(deviceIndex, 1));
         if (notBeforeMillis > context.timeMillis()) {
             charged.forEach((int deviceIndex) -> {

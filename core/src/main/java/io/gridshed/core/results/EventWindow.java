@@ -24,13 +24,28 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
     private static final long MAX_RAMP_IN_POSTPONEMENT_MILLIS =
             Duration.ofHours(1).toMillis();
 
-    /** Returns an empty window for an event that ended before its start. It may still have ramps. */
+    /** Returns the window that spans all occurrences. It is empty for an event that ended before its start, and may still have ramps. */
     public static EventWindow computeWindow(RegionEvent event, int intervalSeconds) {
-        long intervalMillis = intervalSeconds * 1000L;
-        var times = new CommandTimes(event);
+        List<EventWindow> windows = CommandTimes.splitByOccurrence(event).entrySet().stream()
+                .map(occurrence ->
+                        computeWindow(event, occurrence.getKey(), occurrence.getValue(), intervalSeconds * 1000L))
+                .toList();
+        return windows.stream()
+                .filter(window -> window.startMillis < window.endMillis)
+                .reduce((first, last) -> new EventWindow(
+                        first.rampInStartMillis,
+                        first.startMillis,
+                        last.endMillis,
+                        Math.max(first.rampOutEndMillis, last.rampOutEndMillis)))
+                .orElse(windows.getFirst());
+    }
+
+    private static EventWindow computeWindow(
+            RegionEvent event, long occurrenceLogIndex, CommandTimes times, long intervalMillis) {
         long hardEndMillis = times.getHardEndMillis();
         long beginMillis = event.changes().stream()
-                .filter(change -> !change.addedDevices().isEmpty())
+                .filter(change -> change.logIndex() > occurrenceLogIndex
+                        && !change.addedDevices().isEmpty())
                 .mapToLong(times::getBeginMillis)
                 .findFirst()
                 .orElse(hardEndMillis);
@@ -61,8 +76,8 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                 hasCurtailed ? Math.max(endMillis, roundUp(hardEndMillis, intervalMillis)) : endMillis);
     }
 
-    /** Returns the whole intervals of the window in which the event waited for a start that was postponed after it had passed. */
-    static List<IntervalRange> listPauses(RegionEvent event, VerificationParameters parameters) {
+    /** Returns the gaps between occurrences, and the times in which the event waited for a start that was postponed after it had passed. */
+    static RangeSet<Long> findPauses(RegionEvent event) {
         long startMillis = new CommandTimes(event).getStartMillis();
         RangeSet<Long> pauses = TreeRangeSet.create();
         for (EventRevision revision : event.revisions()) {
@@ -73,10 +88,22 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                         Range.closedOpen(revision.timeMillis(), revision.spec().getStartMillis()));
             }
         }
+        RangeSet<Long> occurrences = TreeRangeSet.create();
+        CommandTimes.splitByOccurrence(event).values().stream()
+                .filter(times -> times.getStartMillis() < times.getEndMillis())
+                .forEach(times -> occurrences.add(Range.closedOpen(times.getStartMillis(), times.getEndMillis())));
+        if (!occurrences.isEmpty()) {
+            pauses.addAll(occurrences.complement().subRangeSet(occurrences.span()));
+        }
+        return pauses;
+    }
+
+    /** Returns the intervals of the window that lie wholly in a pause. */
+    static List<IntervalRange> listPauses(RegionEvent event, VerificationParameters parameters) {
         long windowStartMillis = parameters.windowStart().toEpochMilli();
         long intervalMillis = parameters.intervalSeconds() * 1000L;
         List<IntervalRange> intervals = new ArrayList<>();
-        for (Range<Long> pause : pauses.asRanges()) {
+        for (Range<Long> pause : findPauses(event).asRanges()) {
             long start = Math.max(0, Math.ceilDiv(pause.lowerEndpoint() - windowStartMillis, intervalMillis));
             long end = Math.min(
                     parameters.countWindowIntervals(),

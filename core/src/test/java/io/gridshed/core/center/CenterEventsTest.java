@@ -18,7 +18,6 @@ import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Restriction;
@@ -420,33 +419,6 @@ class CenterEventsTest {
     private Decision cancelEvent(long rampMillis) {
         return center.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1").setRampMillis(rampMillis)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsARegionalCancelForAReplacement(boolean isCancelMerged) {
-        submitCreation(createEvent(200));
-        center.deliverEvents("north", "south");
-        cancelLocally("south");
-        if (isCancelMerged) {
-            center.mergeLocalActions("south");
-        }
-        var replacement = createEvent(200);
-        replacement.getEventBuilder().setEventId("E2").addReplacedEventIds("E1");
-
-        submitCreation(replacement);
-        center.deliverEvents("north", "south");
-
-        assertThat(center.getCell("south").findEvent("E2").filter(RegionEvent::isRunning))
-                .isEmpty();
-        assertThat(center.getCell("north")
-                        .findEvent("E2")
-                        .orElseThrow()
-                        .getSpec()
-                        .getTargetWatts())
-                .isEqualTo(150);
-        assertThat(center.state.getEvents().findEvent("E2").orElseThrow().containsShares("south"))
-                .isEqualTo(!isCancelMerged);
     }
 
     private void cancelLocally(String region) {

@@ -3,11 +3,9 @@ package io.gridshed.core.center;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CancelEvents;
-import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.PolledOrigin;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,45 +15,28 @@ class OpenAdrTableTest {
     private final CenterFixture center = new CenterFixture();
 
     @ParameterizedTest
-    @CsvSource({"oe, 1", "'', 1", "'', 5"})
-    void refusesAnOccurrenceThatWasPreparedBeforeAnOperatorsCancel(String cancelledId, int elapsedHours) {
-        center.submitRequest(prepareOccurrence());
+    @CsvSource({"oe, 0", "'', 1", "'', 5"})
+    void refusesARevisionThatWasPreparedBeforeAnOperatorsCancel(String cancelledId, int elapsedHours) {
+        OperatorRequest.Builder creation = prepareRevision();
+        creation.getCreateEventBuilder()
+                .putCapacityWatts("north", 1000)
+                .getEventBuilder()
+                .setEventId("oe")
+                .setTargetWatts(1000)
+                .setStartMillis(center.nowMillis)
+                .setEndMillis(center.nowMillis + 25 * HOUR_MILLIS);
+        center.submitRequest(creation);
         center.deliverEvents("north");
         center.nowMillis += elapsedHours * HOUR_MILLIS;
-        OperatorRequest.Builder next = prepareOccurrence();
+        OperatorRequest.Builder next = prepareRevision();
 
         center.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId(cancelledId)));
         center.restoreFromSnapshot();
 
         assertThat(center.submitRequest(next).hasRefusal()).isTrue();
-        assertThat(getObject().getLink().getStepsList()).isEmpty();
+        assertThat(getObject().getLink().getIsCancelledByOperator()).isTrue();
         assertThat(center.state.getEvents().listEvents()).hasSize(1).allMatch(event -> event.getIsCancelled());
-    }
-
-    @Test
-    void decidesTheDeletionOfAnOftenReplacedEventInLinearSize() {
-        int eventCount = 100;
-        for (int index = 0; index < eventCount; index++) {
-            OperatorRequest.Builder replacement = prepareOccurrence();
-            if (index > 0) {
-                replacement
-                        .getOpenadrChangeBuilder()
-                        .addCancelledEventIds(getObject().getLink().getActiveEventId());
-            }
-            center.submitRequest(replacement);
-        }
-        OperatorRequest.Builder deletion = OperatorRequest.newBuilder();
-        deletion.getOpenadrChangeBuilder()
-                .setObject(
-                        getObject().toBuilder().setChangeCount(eventCount + 1).setIsDeleted(true))
-                .addAllCancelledEventIds(getObject().getLink().getEventIdsList());
-
-        Decision decision = center.submitRequest(deletion);
-
-        assertThat(decision.getEventsCount()).isEqualTo(eventCount);
-        assertThat(decision.getSerializedSize()).isLessThan(150 * eventCount);
-        assertThat(center.state.getEvents().listEvents()).allMatch(event -> event.getIsCancelled());
     }
 
     private OpenAdrObject getObject() {
@@ -69,29 +50,11 @@ class OpenAdrTableTest {
                         .build());
     }
 
-    /** Returns the creation of a dispatch event of one hour, for an OpenADR event that has another step on the next day. */
-    private OperatorRequest.Builder prepareOccurrence() {
-        OpenAdrObject base = getObject();
-        int number = base.getLink().getEventIdsCount() + 1;
-        String eventId = number == 1 ? "oe" : "oe-" + number;
+    private OperatorRequest.Builder prepareRevision() {
+        OpenAdrObject.Builder object =
+                getObject().toBuilder().setChangeCount(getObject().getChangeCount() + 1);
+        object.getLinkBuilder().clearEventIds().addEventIds("oe");
         OperatorRequest.Builder request = OperatorRequest.newBuilder();
-        request.getCreateEventBuilder()
-                .putCapacityWatts("north", 1000)
-                .getEventBuilder()
-                .setEventId(eventId)
-                .addAllReplacedEventIds(base.getLink().getEventIdsList())
-                .setTargetWatts(1000)
-                .setStartMillis(center.nowMillis)
-                .setEndMillis(center.nowMillis + HOUR_MILLIS);
-        OpenAdrObject.Builder object = base.toBuilder().setChangeCount(base.getChangeCount() + 1);
-        object.getLinkBuilder()
-                .addEventIds(eventId)
-                .setActiveEventId(eventId)
-                .clearSteps()
-                .addStepsBuilder()
-                .setStartMillis(center.nowMillis + 24 * HOUR_MILLIS)
-                .setEndMillis(center.nowMillis + 25 * HOUR_MILLIS)
-                .setWatts(1000);
         request.getOpenadrChangeBuilder().setObject(object);
         return request;
     }

@@ -14,7 +14,6 @@ import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.PolledOrigin;
 import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.center.proto.TargetStep;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
@@ -40,13 +39,7 @@ class RecoveryRecordsTest {
             .setType(OpenAdrObject.Type.TYPE_EVENT)
             .setChangeCount(1)
             .setOrigin(PolledOrigin.newBuilder().setServerName("iso").setRemoteId("e1"))
-            .setLink(EventLink.newBuilder()
-                    .addEventIds("E1")
-                    .setActiveEventId("E1")
-                    .addSteps(TargetStep.newBuilder()
-                            .setStartMillis(START_MILLIS)
-                            .setEndMillis(END_MILLIS)
-                            .setWatts(200)))
+            .setLink(EventLink.newBuilder().addEventIds("E1"))
             .build();
 
     private final CenterFixture center = new CenterFixture();
@@ -137,26 +130,6 @@ class RecoveryRecordsTest {
     }
 
     @Test
-    void deliversTheWeightedSharesOfAPendingAmend() {
-        // South keeps the whole target of a replacement and has not confirmed it, so north gets the increase.
-        OperatorRequest.Builder creation = createTwoRegionRequest();
-        creation.getCreateEventBuilder().putCapacityWatts("north", 0);
-        creation.getCreateEventBuilder().getEventBuilder().setTargetWatts(100).addReplacedEventIds("E0");
-        center.submitRequest(creation);
-        center.deliverEvents("north");
-        OperatorRequest.Builder amend = createAmendRequest(400);
-        center.submitRequest(amend);
-        center.deliverEvents("south");
-
-        restoreCenter();
-
-        assertThat(center.getProgress(center.submitRequest(amend)).pendingRegions())
-                .containsExactly("north");
-        center.deliverEvents("north");
-        assertThat(getSpec("north", "E1").getTargetWatts()).isEqualTo(300);
-    }
-
-    @Test
     void deliversAPendingEarlierEndThatHasPassed() {
         center.submitRequest(createEventRequest());
         center.deliverEvents("north");
@@ -206,32 +179,6 @@ class RecoveryRecordsTest {
         assertThat(getEvent().getEndMillis()).isEqualTo(END_MILLIS);
         assertThat(center.getProgress(center.submitRequest(amend)).refusedRegions())
                 .containsExactly("north");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"west", "south"})
-    void deliversBothPartsOfAPendingOpenAdrReplacement(String reachableRegion) {
-        center.submitRequest(createTwoRegionRequest()
-                .setOpenadrChange(OpenAdrChange.newBuilder().setObject(POLLED_EVENT)));
-        center.deliverEvents("north", "south");
-        OpenAdrObject.Builder amended = POLLED_EVENT.toBuilder().setChangeCount(2);
-        amended.getLinkBuilder().addEventIds("E1-2").setActiveEventId("E1-2");
-        OperatorRequest.Builder replacement = createTwoRegionRequest().setRequestId("replace");
-        replacement.getCreateEventBuilder().getEventBuilder().setEventId("E1-2").addReplacedEventIds("E1");
-        replacement.getOpenadrChangeBuilder().setObject(amended).addCancelledEventIds("E1");
-        center.submitRequest(replacement);
-        center.deliverEvents(reachableRegion);
-
-        restoreCenter();
-        center.deliverEvents("north", "south");
-
-        assertThat(findPolledEvent()).contains(amended.build());
-        for (String region : List.of("north", "south")) {
-            assertThat(getSpec(region, "E1").getIsCancelled()).isTrue();
-            assertThat(getSpec(region, "E1-2").getIsCancelled()).isFalse();
-            assertThat(getSpec(region, "E1-2").getTargetWatts()).isEqualTo(100);
-            assertThat(getSpec(region, "E1-2").getReplacedEventIdsList()).containsExactly("E1");
-        }
     }
 
     @Test

@@ -9,9 +9,7 @@ import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
-import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
-import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.center.proto.SnapshotRecord;
@@ -286,27 +284,6 @@ class RestoreTest {
     }
 
     @Test
-    void linksAnOpenAdrEventToTheReplacementsSinceTheBackup() {
-        createEvent("oe");
-        fixture.state
-                .getOpenAdr()
-                .putObject(OpenAdrObject.newBuilder()
-                        .setType(OpenAdrObject.Type.TYPE_EVENT)
-                        .setId("oe")
-                        .setLink(EventLink.newBuilder().addEventIds("oe").setActiveEventId("oe"))
-                        .build());
-        Backup backup = takeBackup();
-        createEvent("oe-2", "oe");
-        createEvent("oe-3", "oe", "oe-2");
-
-        restoreSites(backup, Set.of(CENTER));
-
-        EventLink link = fixture.state.getOpenAdr().listAllObjects().getFirst().getLink();
-        assertThat(link.getEventIdsList()).containsExactly("oe", "oe-2", "oe-3");
-        assertThat(link.getActiveEventId()).isEqualTo("oe-3");
-    }
-
-    @Test
     void keepsTheExemptionAndHomeOfAMovingDeviceWhenItsSourceAndThenTheCenterAreLost() {
         fixture.importDevices("north", "", "d0");
         fixture.deliverAllItems();
@@ -501,12 +478,11 @@ class RestoreTest {
         return fixture.getCell(region).findEvent(eventId).orElseThrow().getSpec();
     }
 
-    private void createEvent(String eventId, String... replacedEventIds) {
+    private void createEvent(String eventId) {
         fixture.submitRequest(OperatorRequest.newBuilder()
                 .setCreateEvent(CreateEvent.newBuilder()
                         .setEvent(EventRecord.newBuilder()
                                 .setEventId(eventId)
-                                .addAllReplacedEventIds(List.of(replacedEventIds))
                                 .setTargetWatts(200)
                                 .setStartMillis(fixture.nowMillis)
                                 .setEndMillis(fixture.nowMillis + 3_600_000))

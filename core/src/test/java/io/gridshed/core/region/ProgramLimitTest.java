@@ -63,25 +63,6 @@ class ProgramLimitTest {
     }
 
     @Test
-    void countsAReplacementWithoutABreakAsTheSameEvent() {
-        putProgram(Program.newBuilder()
-                .setMinRestMillis(LIMIT_MILLIS)
-                .setMaxEventsPerSeason(1)
-                .setMaxEventDurationMillis(LIMIT_MILLIS));
-        region.startEvent("E1", 0);
-        region.advanceTo(START_MILLIS + 1000);
-        region.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
-        region.deliverEvent(
-                createSpec("postponed", 1).addReplacedEventIds("E1").setStartMillis(START_MILLIS + 120_000));
-        assertThat(region.addDevices("postponed", 0).getAddedCount()).isZero();
-
-        region.deliverEvent(createSpec("E2", 1).addReplacedEventIds("E1"));
-
-        assertThat(region.addDevices("E2", 0).getAddedCount()).isEqualTo(1);
-        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
-    }
-
-    @Test
     void countsDurationFromFirstCurtailmentInEvent() {
         putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS));
         region.startEvent("E1", 0);

@@ -197,35 +197,6 @@ class ProgramUsageTest {
     }
 
     @Test
-    void keepsTheDurationLimitAndTheChargeOfAMovedDeviceThroughAReplacement() {
-        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS));
-        north.startEvent("E1", 0);
-        south.deliverEvent(createSpec("E1", 1));
-        north.advanceTo(START_MILLIS + MINUTE_MILLIS);
-        adoptDevices(releaseDevices("d0"));
-        south.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
-        south.deliverEvent(createSpec("E2", 1).addReplacedEventIds("E1"));
-
-        south.addDevices("E2", 0);
-
-        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
-        assertThat(listSeasonCounts(south)).containsExactly(1);
-    }
-
-    @Test
-    void recountsAnEventAndItsReplacementAsOne() {
-        putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
-        north.startEvent("E1", 0);
-        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
-        north.deliverEvent(createSpec("E2", 1).addReplacedEventIds("E1"));
-        north.addDevices("E2", 0, 1);
-
-        putSeasonStart(START_MILLIS - 39 * DAY_MILLIS);
-
-        assertThat(listSeasonCounts(north)).containsExactly(1, 1);
-    }
-
-    @Test
     void countsOnlyTheEventsAfterACorrectedSeasonStart() {
         putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
         north.startEvent("E1", 0);

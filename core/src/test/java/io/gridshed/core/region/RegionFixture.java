@@ -109,6 +109,7 @@ final class RegionFixture {
         RoundEntry.Builder round = RoundEntry.newBuilder()
                 .setEventId(eventId)
                 .setEventRevision(event.getSpec().getRevision())
+                .setStepLogIndex(event.getSpec().getPosition().getStepLogIndex())
                 .setPreviousRoundNumber(event.getRoundNumber())
                 .setAddedDevices(Bitmaps.encodeBitmap(added))
                 .setReleasedDevices(Bitmaps.encodeBitmap(released));

@@ -91,20 +91,6 @@ class RestrictionTest {
         assertThat(findEligibleDevices("E2")).contains(0);
     }
 
-    /** A region cannot tell from a finished event whether the center will continue it. */
-    @Test
-    void appliesOptOutOfAFinishedEventToAContinuationAfterAYear() {
-        finishEventWithOptOut();
-
-        region.deliverEvent(createSpec("E1-2", 1)
-                .setStartMillis(region.nowMillis)
-                .setEndMillis(region.nowMillis + 3_600_000)
-                .addReplacedEventIds("E1"));
-        region.addDevices("E1-2", 0, 1);
-
-        assertThat(region.getCurtailedDevices()).containsExactly(1);
-    }
-
     @Test
     @ExpectedToFail(
             value = "No message tells a region that an event can never run again, so it keeps that event's opt-outs",

@@ -13,6 +13,7 @@ import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.CenterFence;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ClusterHealth;
+import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.ExemptionRequest;
@@ -23,6 +24,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.Spellings;
 import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
@@ -43,6 +45,7 @@ import io.gridshed.server.auth.Authenticator;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
+import io.gridshed.server.registry.StepViews;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -384,22 +387,27 @@ public final class LocalOperations {
 
     /** The region knows only its own share, which it reports as the target. */
     private EventSummary summarizeEvent(RegionEvent event) {
-        EventSpec spec = event.getSpec();
-        double shareMw = RegionViews.toMegawatts(spec.getTargetWatts());
+        EventState eventState =
+                RegionViews.getState(event.getSpec(), event.getCancelMillis(), control.getRegionTimeMillis());
+        double shareMw = RegionViews.getShareMw(event.getSpec(), eventState);
+        EventSpec whole = EventSteps.getWholeSpec(event.getSpec());
         return new EventSummary(
-                spec.getEventId(),
+                event.getEventId(),
                 null,
-                RegionViews.getState(spec, event.getCancelMillis(), control.getRegionTimeMillis()),
-                spec.getRevision(),
-                RegionViews.describeScope(List.of(region), spec.getScope()),
+                eventState,
+                event.getSpec().getRevision(),
+                RegionViews.describeScope(List.of(region), whole.getScope()),
                 shareMw,
-                Instant.ofEpochMilli(spec.getStartMillis()),
-                Instant.ofEpochMilli(spec.getEndMillis()),
-                Instant.ofEpochMilli(event.getHardEndMillis()),
-                spec.getRestoreWindowMillis() / 1000,
-                spec.getRampInMillis() / 1000,
-                spec.getPriority(),
-                Map.of(region, shareMw));
+                Instant.ofEpochMilli(whole.getStartMillis()),
+                Instant.ofEpochMilli(whole.getEndMillis()),
+                Instant.ofEpochMilli(event.getLastHardEndMillis()),
+                whole.getRestoreWindowMillis() / 1000,
+                whole.getRampInMillis() / 1000,
+                whole.getPriority(),
+                Map.of(region, shareMw),
+                List.of(),
+                List.of(),
+                StepViews.describeSteps(whole.getStepsList(), step -> EventSteps.getShareWatts(whole, step)));
     }
 
     private OperationResponse createResponse(

@@ -89,10 +89,12 @@ public final class StatusReader {
                 .setIsRebuilding(header.getIsRebuilding())
                 .setIsRestored(header.getIsRestored())
                 .putAllRunningEventRevisions(state.getEvents().stream()
-                        .filter(RegionEvent::isRunning)
+                        .filter(RegionEvent::isOpen)
                         .collect(Collectors.toMap(
                                 RegionEvent::getEventId,
                                 event -> event.getSpec().getRevision())))
+                .addAllUnconfirmedEventIds(state.listUnconfirmedEventIds(nowMillis))
+                .addAllUnfinishedEventIds(state.listUnfinishedEventIds())
                 .setLastCenterSequence(header.getLastCenterSequence())
                 .setLastLocalActionSequence(state.getLastAuditSequence())
                 .setAppliedIndex(header.getAppliedIndex())

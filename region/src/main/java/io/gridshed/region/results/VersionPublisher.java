@@ -196,7 +196,8 @@ final class VersionPublisher implements AutoCloseable {
         VerificationParameters requested =
                 calculator.createParameters(cut, selectMethod(request, previousManifest), store.getVersions(eventId));
         // Decided before the cut, so that a final version holds every reading that arrived in time.
-        ResultStage stage = determineStage(requested, previousManifest);
+        ResultStage stage =
+                cut.event().isOpen() ? ResultStage.PROVISIONAL : determineStage(requested, previousManifest);
 
         // Retention cannot remove the inputs once this entry has applied, so availability is checked afterwards.
         long attemptId = beginAttempt(request, requested);

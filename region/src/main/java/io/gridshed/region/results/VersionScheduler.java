@@ -122,9 +122,17 @@ final class VersionScheduler {
                 - EventWindow.computeWindow(event, source.getIntervalSeconds()).endMillis();
         PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
         if (newest == null) {
-            return elapsedMillis >= settings.provisionalDelayS() * 1000L ? new DueVersion("The event has ended") : null;
+            return elapsedMillis >= settings.provisionalDelayS() * 1000L
+                    ? new DueVersion(event.isOpen() ? "The event has paused" : "The event has ended")
+                    : null;
+        }
+        if (event.getSpec().hasPosition()
+                && elapsedMillis >= settings.provisionalDelayS() * 1000L
+                && newest.getManifest().parameters().windowEnd().toEpochMilli() < nowMillis - elapsedMillis) {
+            return new DueVersion("Another occurrence of the event has ended");
         }
         if (newest.getManifest().stage() == ResultStage.PROVISIONAL
+                && !event.isOpen()
                 && elapsedMillis >= settings.finalDelayS() * 1000L) {
             return new DueVersion("The period for buffered readings has ended");
         }

@@ -16,7 +16,6 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -110,27 +109,6 @@ class LocalExemptionKeyTest {
         assertThatThrownBy(() -> operations.cancelEvent(LocalAction.newBuilder(), "E1", CancelRequest.IMMEDIATE))
                 .hasMessageContaining("region rebuild");
         assertThat(control.getState().getLastAuditSequence()).isZero();
-    }
-
-    @Test
-    void acknowledgesACancelThatAlsoCoversAReplacement() {
-        clock.applySamples(List.of(), 0);
-        clock.applySamples(List.of(), 0);
-        ControlLog control = createCell("cell");
-        long startMillis = control.getRegionTimeMillis() + 600_000;
-        control.deliverEvent(createSpec("E1", startMillis)).join();
-        control.deliverEvent(createSpec("E1-2", startMillis).toBuilder()
-                        .addReplacedEventIds("E1")
-                        .build())
-                .join();
-
-        cancelEvent(control, "E1");
-        cancelEvent(control, "E1");
-
-        assertThat(control.getState().findEvent("E1-2").orElseThrow().getPhase())
-                .isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
-        assertThat(control.getState().getLastAuditSequence()).isOne();
-        assertThatThrownBy(() -> cancelEvent(control, "E1-2")).hasMessageContaining("different request");
     }
 
     @Test

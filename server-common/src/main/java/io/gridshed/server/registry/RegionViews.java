@@ -18,6 +18,7 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventPhase;
@@ -65,12 +66,13 @@ public final class RegionViews {
         // An exemption can release most devices between two rounds. The shed is then unknown until the next round.
         boolean isShedCurrent = isLive
                 && 2L * status.getAssignedCount() >= status.getLastRound().getAssignedCount();
+        EventState state = getState(spec, status.getCancelMillis(), status.getRegionTimeMillis());
         return new RegionEventStatus(
                 region,
-                getState(spec, status.getCancelMillis(), status.getRegionTimeMillis()),
+                state,
                 status.getIsCancelledLocally(),
                 spec.getRevision(),
-                toMegawatts(spec.getTargetWatts()),
+                getShareMw(spec, state),
                 isShedCurrent ? getShedMw(measurement) : null,
                 isShedCurrent ? getMarginMw(measurement) : null,
                 isShedCurrent ? getUnobservedMw(measurement) : null,
@@ -102,14 +104,20 @@ public final class RegionViews {
 
     /** @param cancelMillis 0 if the event had finished before its cancel arrived */
     public static EventState getState(EventSpec spec, long cancelMillis, long nowMillis) {
-        boolean hadEnded = cancelMillis == 0 && nowMillis >= RegionEvent.computeScheduledHardEndMillis(spec);
-        return spec.getIsCancelled() && !hadEnded
-                ? EventState.CANCELLED
-                : EventState.computeState(
-                        nowMillis,
-                        spec.getStartMillis(),
-                        spec.getEndMillis(),
-                        RegionEvent.computeScheduledHardEndMillis(spec));
+        EventSpec whole = EventSteps.getWholeSpec(spec);
+        long hardEndMillis = RegionEvent.computeScheduledHardEndMillis(whole);
+        if (spec.getIsCancelled() && (cancelMillis != 0 || nowMillis < hardEndMillis)) {
+            return EventState.CANCELLED;
+        }
+        EventState state =
+                EventState.computeState(nowMillis, whole.getStartMillis(), whole.getEndMillis(), hardEndMillis);
+        boolean isInOccurrence = spec.getStartMillis() <= nowMillis && nowMillis < spec.getEndMillis();
+        return state == EventState.ACTIVE && !isInOccurrence ? EventState.PAUSED : state;
+    }
+
+    /** Returns the region's share of the step in force. */
+    public static double getShareMw(EventSpec spec, EventState state) {
+        return state == EventState.PAUSED ? 0 : toMegawatts(spec.getTargetWatts());
     }
 
     public static Scope describeScope(List<String> regions, EventScope scope) {

@@ -92,10 +92,6 @@ final class EventRequests extends RequestSource {
                         .withJson(request));
         if (request.end() != null) {
             model.events.addEnd(change.operation, eventId, request.end());
-            // An operator's end of an OpenADR event holds until its next step, which is then a new dispatch event.
-            if (dispatchEventCounts.contains(eventId)) {
-                recordPossibleDispatchEvent(eventId);
-            }
         }
     }
 
@@ -149,7 +145,7 @@ final class EventRequests extends RequestSource {
     void cancelRunningEvents() {
         SimulatedCluster.REGIONS.stream()
                 .flatMap(region -> cluster.getCellState(region).getEvents().stream())
-                .filter(RegionEvent::isRunning)
+                .filter(RegionEvent::isOpen)
                 .map(RegionEvent::getEventId)
                 .distinct()
                 .forEach(eventId -> cancelEvent(eventId, CENTER, CancelRequest.IMMEDIATE));
@@ -162,7 +158,7 @@ final class EventRequests extends RequestSource {
                 ApiCall.createCall("POST", "/v1/events/{event_id}/cancel")
                         .withParameter("event_id", eventId)
                         .withJson(request));
-        model.events.addCancel(change.operation, eventId, /* coversReplacements= */ site.equals(CENTER));
+        model.events.addCancel(change.operation, eventId);
         change.addCompletionListener(response -> {
             EventSummary event = response.event();
             if (response.outcome() == Outcome.ACKNOWLEDGED && event != null) {

@@ -11,6 +11,7 @@ import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.EventRound;
+import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.simulator.check.Promise;
@@ -194,9 +195,12 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     /** An event that has reached its end takes no later one, which would curtail its devices again. */
     private void checkRevisions(String region, RegionEvent event) {
         for (int index = 1; index < event.revisions().size(); index++) {
-            long endMillis = event.revisions().get(index - 1).spec().getEndMillis();
+            long endMillis = EventSteps.getWholeSpec(
+                            event.revisions().get(index - 1).spec())
+                    .getEndMillis();
             EventRevision revision = event.revisions().get(index);
-            if (revision.cancelMillis() == 0 && revision.spec().getEndMillis() > endMillis) {
+            if (revision.cancelMillis() == 0
+                    && EventSteps.getWholeSpec(revision.spec()).getEndMillis() > endMillis) {
                 context.observer()
                         .checkModelCase(
                                 Promise.P5,

@@ -3,8 +3,10 @@ package io.gridshed.simulator.deterministic;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.server.registry.RegionViews;
+import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.history.OperatorRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +53,7 @@ final class OpenAdrRequests extends RequestSource {
         var event = new Event(RegionViews.deriveId("oe-", requestId), context.getNow());
         events.add(event);
         eventIds.add(event.eventId());
-        recordPossibleDispatchEvent(event.eventId());
+        operator.recordPossibleChange(Description.ofEvent(OperatorRecord.SUBMIT_EVENT, event.eventId(), null));
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("POST", BASE_PATH + "/events").withBody(drawDocument(event)),
@@ -59,10 +61,8 @@ final class OpenAdrRequests extends RequestSource {
                 _ -> {});
     }
 
-    /** A new priority replaces the dispatch event. */
     private void changeEvent(Event event) {
-        model.events.addChange(event.eventId(), context.getNowMicros());
-        recordPossibleDispatchEvent(event.eventId());
+
         operator.sendOnce(
                 CENTER,
                 ApiCall.createCall("PUT", EVENT_PATH)
@@ -74,7 +74,7 @@ final class OpenAdrRequests extends RequestSource {
 
     private void deleteEvent(Event event) {
         var operation = new Operation(CENTER, context.getNowMicros());
-        model.events.addCancel(operation, event.eventId(), /* coversReplacements= */ true);
+        model.events.addCancel(operation, event.eventId());
         operator.sendUntilAnswered(
                 CENTER,
                 ApiCall.createCall("DELETE", EVENT_PATH).withParameter("eventID", event.eventId()),
@@ -91,12 +91,14 @@ final class OpenAdrRequests extends RequestSource {
         return """
                 {"programID": "%s", "priority": %d, "intervalPeriod": {"start": "%s", "duration": "PT%dS"}, "intervals": [
                 {"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]},
-                {"id": 1, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]}]}""".formatted(
+                {"id": 1, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]},
+                  {"id": 2, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]}]}""".formatted(
                         programId,
                         random.nextInt(49, 52),
                         event.start(),
-                        drawDurationSeconds() / 2,
+                        drawDurationSeconds() / 3,
                         drawTargetKilowatts(),
+                        random.nextBoolean() ? 0 : drawTargetKilowatts(),
                         drawTargetKilowatts());
     }
 

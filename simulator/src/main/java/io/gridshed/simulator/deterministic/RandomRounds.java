@@ -69,6 +69,7 @@ final class RandomRounds implements CapacityQuoter {
         RoundEntry.Builder round = RoundEntry.newBuilder()
                 .setEventId(event.getEventId())
                 .setEventRevision(event.getSpec().getRevision())
+                .setStepLogIndex(event.getSpec().getPosition().getStepLogIndex())
                 .setPreviousRoundNumber(event.getRoundNumber())
                 .setNotBeforeMillis(event.getSpec().getStartMillis())
                 .setControllerState(ControllerState.newBuilder().setTimeMillis(nowMillis))

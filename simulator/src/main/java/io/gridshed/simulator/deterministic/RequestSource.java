@@ -1,31 +1,24 @@
 package io.gridshed.simulator.deterministic;
 
-import com.google.common.collect.Multiset;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.operator.Outcome;
-import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.ReferenceModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
-import io.gridshed.simulator.history.OperatorRecord;
 import java.util.List;
 
 /** The base of the classes that draw one family of the operator's requests. */
 abstract class RequestSource {
     static final String CENTER = ClusterConfig.CENTER;
 
-    /**
-     * @param homes the first few are the preferred subjects of requests
-     * @param dispatchEventCounts for each OpenADR event, the most dispatch events that the requests so far can cause
-     */
+    /** @param homes the first few are the preferred subjects of requests */
     record Dependencies(
             SimulationContext context,
             SimulatedCluster cluster,
             SimulatedOperator operator,
             List<SimulatedHome> homes,
-            List<String> eventIds,
-            Multiset<String> dispatchEventCounts) {}
+            List<String> eventIds) {}
 
     final SimulationContext context;
     final SeededRandom random;
@@ -34,7 +27,6 @@ abstract class RequestSource {
     final SimulatedOperator operator;
     final List<SimulatedHome> homes;
     final List<String> eventIds;
-    final Multiset<String> dispatchEventCounts;
 
     RequestSource(Dependencies dependencies) {
         context = dependencies.context();
@@ -44,14 +36,6 @@ abstract class RequestSource {
         operator = dependencies.operator();
         homes = dependencies.homes();
         eventIds = dependencies.eventIds();
-        dispatchEventCounts = dependencies.dispatchEventCounts();
-    }
-
-    /** Records that the center may create the next dispatch event of the OpenADR event {@code eventId}. */
-    final void recordPossibleDispatchEvent(String eventId) {
-        int number = dispatchEventCounts.add(eventId, 1) + 1;
-        operator.recordPossibleChange(
-                Description.ofEvent(OperatorRecord.SUBMIT_EVENT, number == 1 ? eventId : eventId + "-" + number, null));
     }
 
     /** Prefers the first few devices, so that different requests for one device race each other. */

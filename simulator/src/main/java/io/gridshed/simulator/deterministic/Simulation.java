@@ -3,7 +3,6 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
@@ -95,12 +94,7 @@ public final class Simulation {
         Map<String, List<SimulatedHome>> homesByRegion = Maps.toMap(SimulatedCluster.REGIONS, this::createHomes);
         // The first few homes are the preferred subjects of requests, and should be of both regions.
         var dependencies = new RequestSource.Dependencies(
-                context,
-                cluster,
-                operator,
-                context.random().shuffleItems(homes),
-                new ArrayList<>(),
-                HashMultiset.create());
+                context, cluster, operator, context.random().shuffleItems(homes), new ArrayList<>());
         var workload = new Workload(dependencies);
         homesByRegion.forEach(workload.registry::enrollDevices);
         var homeFaults = new HomeFaults(context, homes);

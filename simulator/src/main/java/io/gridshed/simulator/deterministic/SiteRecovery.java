@@ -139,10 +139,7 @@ final class SiteRecovery extends RequestSource {
             for (RegionEvent event : state.getEvents()) {
                 operator.recordPossibleChange(
                         Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null));
-                model.events.addCancel(
-                        new Operation(region, context.getNowMicros()),
-                        event.getEventId(),
-                        /* coversReplacements= */ false);
+                model.events.addCancel(new Operation(region, context.getNowMicros()), event.getEventId());
             }
             LogBackup readings = requireNonNull(readingsBackups.get(region));
             state.detachFromCell(backup.lastIndex() + 1, readings.startMillis());

@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** What is cancelled: a cancel is final in each region where it is in effect, also for the event's replacements. */
+/** What is cancelled: a cancel is final in each region where it is in effect. */
 public final class EventModel {
-    /** @param coversReplacements whether the request is sent to the center, which knows every dispatch event */
-    private record Cancel(Operation operation, String eventId, boolean coversReplacements) {}
+
+    private record Cancel(Operation operation, String eventId) {}
 
     private final List<Cancel> cancels = new ArrayList<>();
-    private final Map<String, Long> firstChangeMicros = new HashMap<>();
+
     private final Map<String, Register<Instant>> ends = new HashMap<>();
 
     public void addEnd(Operation operation, String eventId, Instant end) {
@@ -33,31 +33,16 @@ public final class EventModel {
                                         && !cancel.operation().isRefused()));
     }
 
-    public void addCancel(Operation operation, String eventId, boolean coversReplacements) {
-        cancels.add(new Cancel(operation, eventId, coversReplacements));
-    }
-
-    /** Records a change of an OpenADR event, which may replace {@code eventId} by {@code eventId-2} and so on. */
-    public void addChange(String eventId, long sentMicros) {
-        firstChangeMicros.putIfAbsent(eventId, sentMicros);
+    public void addCancel(Operation operation, String eventId) {
+        cancels.add(new Cancel(operation, eventId));
     }
 
     /** Returns since when the event is cancelled in {@code region}, or {@link Operation#NEVER}. */
     public long findCancelMicros(String eventId, String region) {
         return cancels.stream()
-                .filter(cancel -> isSameEvent(
-                        cancel.eventId(),
-                        cancel.coversReplacements() ? 0 : cancel.operation().getCommittedMicros(),
-                        eventId))
+                .filter(cancel -> cancel.eventId().equals(eventId))
                 .mapToLong(cancel -> cancel.operation().getEffectiveMicros(region))
                 .min()
                 .orElse(Operation.NEVER);
-    }
-
-    /** Returns whether a request for {@code namedEventId}, committed by {@code committedMicros}, covers {@code eventId}. */
-    boolean isSameEvent(String namedEventId, long committedMicros, String eventId) {
-        return eventId.equals(namedEventId)
-                || (eventId.startsWith(namedEventId + "-")
-                        && committedMicros <= firstChangeMicros.getOrDefault(namedEventId, 0L));
     }
 }

@@ -25,12 +25,11 @@ public final class ExemptionModel {
     private static final long EXPIRY_MARGIN_MICROS = 1_000_000;
 
     private final RegistryModel registry;
-    private final EventModel events;
+
     private final List<Entry> entries = new ArrayList<>();
 
-    ExemptionModel(RegistryModel registry, EventModel events) {
+    ExemptionModel(RegistryModel registry) {
         this.registry = registry;
-        this.events = events;
     }
 
     /** The reason of {@code request} identifies the exemption. */
@@ -50,10 +49,7 @@ public final class ExemptionModel {
                 .filter(entry -> isCovered(
                         entry, curtailment.deviceId(), curtailment.timeMicros(), Operation::getAcknowledgedMicros))
                 .filter(entry -> entry.request().eventId() == null
-                        || events.isSameEvent(
-                                entry.request().eventId(),
-                                entry.operation().getCommittedMicros(),
-                                curtailment.eventId()))
+                        || entry.request().eventId().equals(curtailment.eventId()))
                 .map(Entry::request)
                 .findFirst();
     }

@@ -11,7 +11,7 @@ import java.util.Optional;
 public final class ReferenceModel {
     public final RegistryModel registry = new RegistryModel();
     public final EventModel events = new EventModel();
-    public final ExemptionModel exemptions = new ExemptionModel(registry, events);
+    public final ExemptionModel exemptions = new ExemptionModel(registry);
     public final ReadingModel readings = new ReadingModel(registry);
     public final ResultModel results;
 

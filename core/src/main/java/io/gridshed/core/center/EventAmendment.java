@@ -1,0 +1,175 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.AmendEvent;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventStep;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Computes the revision of an open event that one amend asks for. */
+final class EventAmendment {
+    /** An amended start up to this far in the past means now. An earlier one is more likely a typing error. */
+    private static final long MAX_START_AGE_MILLIS = Duration.ofMinutes(1).toMillis();
+
+    /** A request's own steps, each followed by a gap, and as many again that it keeps. */
+    private static final int MAX_STORED_STEP_COUNT = 4 * EventSteps.MAX_STEP_COUNT;
+
+    private final EventRecord current;
+    private final AmendEvent request;
+    private final long nowMillis;
+    private final EventRecord.Builder event;
+
+    EventAmendment(EventRecord current, AmendEvent request, long nowMillis, long earliestMillis) {
+        this.current = current;
+        this.request = request;
+        this.nowMillis = nowMillis;
+        event = current.toBuilder().setRevision(current.getRevision() + 1).setRevisedMillis(earliestMillis);
+    }
+
+    /** Returns a refusal, or a decision with the amended event. Call it once. */
+    Decision decideAmend() {
+        Optional<String> error = findRequestError();
+        if (error.isPresent()) {
+            return Decisions.refuseAsConflict(error.get());
+        }
+        amendValues();
+        var shares = new AmendedShares(current, event);
+        error = findResultError()
+                .or(() -> request.hasScopeQuote() ? shares.changeScope(request.getScopeQuote()) : Optional.empty());
+        if (error.isPresent()) {
+            return Decisions.refuseAsConflict(error.get());
+        }
+        List<String> warnings = request.hasGuardLimits()
+                ? EventGuards.findWarnings(current, event.build(), request.getGuardLimits())
+                : List.of();
+        if (!warnings.isEmpty()) {
+            return EventGuards.requireConfirmation(warnings, request.getGuardLimits());
+        }
+        if (!request.hasScopeQuote()) {
+            shares.scaleShares();
+        }
+        RefusedAmends.saveValues(current, event);
+        return Decision.newBuilder()
+                .addEvents(event)
+                .addAllRefusedRegions(request.hasScopeQuote() ? event.getLeftOutRegionsList() : List.of())
+                .build();
+    }
+
+    private void amendValues() {
+        if (request.hasEndMillis()) {
+            event.setEndMillis(
+                    request.getReplacesAllSteps()
+                            ? Math.max(request.getEndMillis(), nowMillis)
+                            : request.getEndMillis());
+        }
+        if (request.hasRestoreWindowMillis()) {
+            event.setRestoreWindowMillis(request.getRestoreWindowMillis());
+        }
+        if (request.hasCommandLimitPercent()) {
+            event.setCommandLimitPercent(request.getCommandLimitPercent());
+        }
+        if (request.hasPriority()) {
+            event.setPriority(request.getPriority());
+        }
+        if (request.getReplacesAllSteps() || request.getStepsCount() > 0 || current.getStepsCount() > 0) {
+            EventSchedules.setSteps(event, listAmendedSteps(), hasBegun(), nowMillis);
+            return;
+        }
+        if (request.hasTargetWatts()) {
+            event.setTargetWatts(request.getTargetWatts());
+        }
+        if (changesStart()) {
+            event.setStartMillis(Math.max(request.getStartMillis(), nowMillis));
+        }
+    }
+
+    private List<EventStep> listAmendedSteps() {
+        if (request.getReplacesAllSteps()) {
+            return request.getEndMillis() <= nowMillis ? List.of() : request.getStepsList();
+        }
+        List<EventStep> steps = new ArrayList<>(EventSchedules.listSteps(current));
+
+        if (changesStart()) {
+            EventStep first =
+                    EventSteps.findShedStep(steps, request.getStartMillis()).orElse(steps.getLast());
+            steps.subList(0, steps.indexOf(first) + 1).clear();
+            steps.addFirst(
+                    first.toBuilder().setStartMillis(request.getStartMillis()).build());
+        }
+        if (request.hasTargetWatts()) {
+            EventSteps.findShedStep(steps, nowMillis)
+                    .ifPresent(step -> steps.set(
+                            steps.indexOf(step),
+                            step.toBuilder().setWatts(request.getTargetWatts()).build()));
+        }
+        if (request.getStepsCount() > 0) {
+            long startMillis = request.getSteps(0).getStartMillis();
+            steps.removeIf(step -> step.getStartMillis() >= startMillis);
+            steps.replaceAll(step -> step.toBuilder()
+                    .setEndMillis(Math.min(step.getEndMillis(), startMillis))
+                    .build());
+            steps.addAll(request.getStepsList());
+            return EventSchedules.fillGaps(steps);
+        }
+        // A new end is the end of the last shed, unless that is over.
+        while (request.hasEndMillis()
+                && steps.size() > 1
+                && steps.getLast().getWatts() == 0
+                && nowMillis < steps.getLast().getStartMillis()) {
+            steps.removeLast();
+        }
+        return steps;
+    }
+
+    private Optional<String> findRequestError() {
+        if (changesStart() && hasBegun()) {
+            return Optional.of("Cannot amend the start of event_id=%s: it began at %s"
+                    .formatted(
+                            current.getEventId(),
+                            Instant.ofEpochMilli(current.getStartMillis() - current.getRampInMillis())));
+        }
+        if (changesStart() && request.getStartMillis() < nowMillis - MAX_START_AGE_MILLIS) {
+            return Optional.of("start=%s is before the present time (%s)"
+                    .formatted(Instant.ofEpochMilli(request.getStartMillis()), Instant.ofEpochMilli(nowMillis)));
+        }
+        if (request.hasTargetWatts()
+                && current.getStepsCount() > 0
+                && EventSteps.findShedStep(current.getStepsList(), nowMillis).isEmpty()) {
+            return Optional.of("Cannot amend the target of event_id=%s: every remaining step is 0. Give steps instead."
+                    .formatted(current.getEventId()));
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> findResultError() {
+        if (event.getStepsCount() > MAX_STORED_STEP_COUNT) {
+            return Optional.of("The event would have %d steps; the limit is %d"
+                    .formatted(event.getStepsCount(), MAX_STORED_STEP_COUNT));
+        }
+        if (request.getReplacesAllSteps()) {
+            return EventTable.findDurationError(event.build());
+        }
+        long lastStartMillis = request.getStepsCount() > 0
+                ? request.getStepsList().getLast().getStartMillis()
+                : request.getStartMillis();
+        return EventTable.findTimeError(event.build(), nowMillis)
+                .or(() -> Optional.of("end=%s must be after start=%s"
+                                .formatted(
+                                        Instant.ofEpochMilli(event.getEndMillis()),
+                                        Instant.ofEpochMilli(lastStartMillis)))
+                        .filter(_ -> event.getEndMillis() <= lastStartMillis));
+    }
+
+    private boolean changesStart() {
+        return request.hasStartMillis() && request.getStartMillis() != current.getStartMillis();
+    }
+
+    private boolean hasBegun() {
+        return current.getStartMillis() - current.getRampInMillis() <= nowMillis;
+    }
+}

@@ -1,0 +1,67 @@
+package io.gridshed.core.center;
+
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.EventRecordOrBuilder;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventStep;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Derives and edits the steps of the center's event records. */
+public final class EventSchedules {
+    private EventSchedules() {}
+
+    /** Returns the steps of {@code event}. A constant target is one step. */
+    public static List<EventStep> listSteps(EventRecordOrBuilder event) {
+        return event.getStepsCount() > 0
+                ? event.getStepsList()
+                : List.of(EventSteps.createStep(event.getStartMillis(), event.getEndMillis(), event.getTargetWatts()));
+    }
+
+    /**
+     * Gives {@code event} those of {@code steps} that start before its end, and the target and the start that follow from them.
+     *
+     * @param hasBegun whether the start is fixed
+     */
+    public static void setSteps(EventRecord.Builder event, List<EventStep> steps, boolean hasBegun, long nowMillis) {
+        long endMillis = event.getEndMillis();
+        List<EventStep> kept = new ArrayList<>(steps);
+        kept.removeIf(step -> step.getStartMillis() >= endMillis);
+        kept.add(
+                kept.isEmpty()
+                        ? EventSteps.createStep(Math.min(nowMillis, endMillis), endMillis, 0)
+                        : kept.removeLast().toBuilder().setEndMillis(endMillis).build());
+        event.clearSteps().addAllSteps(kept).setStartMillis(Math.min(event.getStartMillis(), endMillis));
+        EventSteps.findShedStep(kept, nowMillis).ifPresent(next -> {
+            event.setTargetWatts(kept.stream()
+                    .filter(step -> nowMillis < step.getEndMillis())
+                    .mapToLong(EventStep::getWatts)
+                    .max()
+                    .orElseThrow());
+            if (!hasBegun) {
+                event.setStartMillis(Math.max(nowMillis, next.getStartMillis()));
+            }
+        });
+    }
+
+    /** Returns the duration of the longest occurrence, from the event's start on. */
+    public static long computeLongestShedMillis(EventRecordOrBuilder event) {
+        return EventSteps.listOccurrences(listSteps(event), event.getStartMillis()).stream()
+                .mapToLong(occurrence ->
+                        occurrence.getEndMillis() - Math.max(occurrence.getStartMillis(), event.getStartMillis()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the ordered {@code steps} with a step of 0 W between any two that are not contiguous. */
+    public static List<EventStep> fillGaps(List<EventStep> steps) {
+        List<EventStep> filled = new ArrayList<>();
+        for (EventStep step : steps) {
+            if (!filled.isEmpty() && filled.getLast().getEndMillis() < step.getStartMillis()) {
+                filled.add(EventSteps.createStep(filled.getLast().getEndMillis(), step.getStartMillis(), 0));
+            }
+            filled.add(step);
+        }
+        return filled;
+    }
+}
