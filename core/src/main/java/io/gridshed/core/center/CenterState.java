@@ -184,6 +184,7 @@ public final class CenterState {
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
                 wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
+                wrapAll(policies.listMappings(), SnapshotRecord.Builder::setMapping),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
                 wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
@@ -210,6 +211,7 @@ public final class CenterState {
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
             case PROGRAM -> policies.putProgram(record.getProgram());
+            case MAPPING -> policies.putMapping(record.getMapping());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
             case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
@@ -324,6 +326,7 @@ public final class CenterState {
             case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
+            case PUT_MAPPING -> policies.putMapping(request.getPutMapping());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);

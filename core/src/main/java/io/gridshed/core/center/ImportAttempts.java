@@ -12,8 +12,12 @@ import java.util.Optional;
 record ImportAttempts(RecordMap<Decision> decisions, Enrollment enrollment) {
     /** Returns a decision with a request_id if a complete attempt supersedes that of {@code batch}. */
     Decision applyBatch(DeviceBatch batch) {
+        if (batch.hasCompletion()
+                && decisions.findRecord(batch.getCompletion().getRequestId()).isEmpty()) {
+            decisions.putRecord(batch.getCompletion());
+        }
         if (!batch.hasAttempt()) {
-            return enrollment.importDevices(batch);
+            return batch.hasCompletion() ? Decision.getDefaultInstance() : enrollment.importDevices(batch);
         }
         ImportAttempt attempt = batch.getAttempt();
         String fileKey = "import " + attempt.getFileHash();

@@ -1,6 +1,7 @@
 package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.MappingRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.center.proto.UpdateProgram;
 import io.gridshed.core.region.proto.Program;
@@ -11,12 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The programs and tokens, which apply to every region alike. */
+/** The programs, tokens and column mappings, which apply to every region alike. */
 public final class PolicyTable {
     private final CellTable cells;
     private final Outbox outbox;
     private final Map<String, Program> programs = new TreeMap<>();
     private final Map<String, TokenRecord> tokens = new TreeMap<>();
+
+    private final Map<String, MappingRecord> mappings = new TreeMap<>();
 
     PolicyTable(CellTable cells, Outbox outbox) {
         this.cells = cells;
@@ -31,6 +34,16 @@ public final class PolicyTable {
     /** Returns the tokens that were issued or revoked through the log, ordered by identifier. */
     public List<TokenRecord> listTokens() {
         return List.copyOf(tokens.values());
+    }
+
+    /** Returns the column mappings, ordered by name. */
+    public List<MappingRecord> listMappings() {
+        return List.copyOf(mappings.values());
+    }
+
+    Decision putMapping(MappingRecord mapping) {
+        mappings.compute(mapping.getName(), (_, _) -> mapping.getJson().isEmpty() ? null : mapping);
+        return Decision.getDefaultInstance();
     }
 
     public Optional<TokenRecord> findToken(String tokenId) {
