@@ -1,21 +1,15 @@
 package io.gridshed.center.openadr;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
-import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.MediaTypes;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,11 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import okhttp3.Dns;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okio.BufferedSink;
+import okio.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +46,10 @@ final class VtnClient implements AutoCloseable {
 
     private final ServerSettings settings;
     private final Path secretFile;
-    private final HttpClient http;
+    private final OkHttpClient http;
     private @Nullable String accessToken;
+
+    private record TextResponse(Request request, int statusCode, String body) {}
 
     /** The server answered with a status other than 2xx. */
     static final class StatusException extends IOException {
@@ -57,7 +57,7 @@ final class VtnClient implements AutoCloseable {
 
         final int statusCode;
 
-        private StatusException(HttpResponse<String> response) {
+        private StatusException(TextResponse response) {
             super(describeResponse(response));
             statusCode = response.statusCode();
         }
@@ -66,12 +66,10 @@ final class VtnClient implements AutoCloseable {
     VtnClient(ServerSettings settings, Path secretsDirectory) {
         this.settings = settings;
         secretFile = secretsDirectory.resolve(settings.clientSecretFile());
-        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
         String caFile = settings.caFile();
-        if (caFile != null) {
-            builder.sslContext(KeyFiles.createClientContext(secretsDirectory.resolve(caFile)));
-        }
-        http = builder.build();
+        http = HttpClients.createBuilder(caFile == null ? null : secretsDirectory.resolve(caFile), Dns.SYSTEM)
+                .callTimeout(REQUEST_TIMEOUT)
+                .build();
     }
 
     /** Returns every page of a list by identifier. An object can be missing if the list changes between two pages. */
@@ -87,7 +85,7 @@ final class VtnClient implements AutoCloseable {
         int skipCount = 0;
         long listLength = 0;
         while (listLength <= MAX_LIST_LENGTH) {
-            HttpResponse<String> response = requestPage(path, filters, skipCount, Documents.PAGE_SIZE);
+            TextResponse response = requestPage(path, filters, skipCount, Documents.PAGE_SIZE);
             JsonNode page = parsePage(path, response);
             int previousCount = ids.size();
             for (JsonNode object : page) {
@@ -115,7 +113,7 @@ final class VtnClient implements AutoCloseable {
         parsePage("/programs", requestPage("/programs", LinkedHashMultimap.create(), 0, 1));
     }
 
-    private HttpResponse<String> requestPage(String path, Multimap<String, String> filters, int skipCount, int limit)
+    private TextResponse requestPage(String path, Multimap<String, String> filters, int skipCount, int limit)
             throws IOException {
         Multimap<String, String> query = LinkedHashMultimap.create(filters);
         query.put("skip", Integer.toString(skipCount));
@@ -124,7 +122,7 @@ final class VtnClient implements AutoCloseable {
                 createRequest(path + "?" + Forms.formatForm(query)), /* mayBeForbidden= */ GRANT_PATHS.contains(path));
     }
 
-    private static JsonNode parsePage(String path, HttpResponse<String> response) throws IOException {
+    private static JsonNode parsePage(String path, TextResponse response) throws IOException {
         JsonNode page = parseResponse(response);
         if (!page.isArray()) {
             throw new IOException("GET " + path + " returned no JSON array");
@@ -134,18 +132,14 @@ final class VtnClient implements AutoCloseable {
 
     /** Returns nothing only if the server answers 404. */
     Optional<JsonNode> fetchEvent(String eventId) throws IOException {
-        HttpResponse<String> response =
-                sendAuthorized(createRequest("/events/" + eventId), /* mayBeForbidden= */ false);
+        TextResponse response = sendAuthorized(createRequest("/events/" + eventId), /* mayBeForbidden= */ false);
         return response.statusCode() == 404 ? Optional.empty() : Optional.of(parseResponse(response));
     }
 
     /** Returns the server's answer if it rejects the report in a way that a repetition would not change. */
     Optional<String> postReport(String document) throws IOException {
-        HttpResponse<String> response = sendAuthorized(
-                createRequest("/reports")
-                        .header("Content-Type", MediaTypes.JSON)
-                        .POST(HttpRequest.BodyPublishers.ofString(document)),
-                /* mayBeForbidden= */ false);
+        TextResponse response =
+                sendAuthorized(createRequest("/reports").post(createReportBody(document)), /* mayBeForbidden= */ false);
         if (REJECTION_STATUS_CODES.contains(response.statusCode())) {
             return Optional.of(describeResponse(response));
         }
@@ -155,11 +149,12 @@ final class VtnClient implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        http.dispatcher().cancelAll();
+        http.connectionPool().evictAll();
     }
 
-    private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(createUrl(path));
+    private Request.Builder createRequest(String path) {
+        return new Request.Builder().url(createUrl(path).toString());
     }
 
     private URI createUrl(String path) {
@@ -176,16 +171,15 @@ final class VtnClient implements AutoCloseable {
     }
 
     /** Keeps an access token until the server refuses it. */
-    private HttpResponse<String> sendAuthorized(HttpRequest.Builder request, boolean mayBeForbidden)
-            throws IOException {
+    private TextResponse sendAuthorized(Request.Builder request, boolean mayBeForbidden) throws IOException {
         if (accessToken != null) {
-            HttpResponse<String> response = sendRequest(request.setHeader("Authorization", "Bearer " + accessToken));
+            TextResponse response = sendRequest(request.header("Authorization", "Bearer " + accessToken));
             if (response.statusCode() != 401 && (response.statusCode() != 403 || mayBeForbidden)) {
                 return response;
             }
         }
         accessToken = fetchAccessToken();
-        return sendRequest(request.setHeader("Authorization", "Bearer " + accessToken));
+        return sendRequest(request.header("Authorization", "Bearer " + accessToken));
     }
 
     /** Reads the secret each time, so that it can be replaced without a restart. */
@@ -203,9 +197,10 @@ final class VtnClient implements AutoCloseable {
         form.put("client_id", settings.clientId());
         form.put("client_secret", Files.readString(secretFile).strip());
         Optional.ofNullable(settings.oauthScope()).ifPresent(scope -> form.put("scope", scope));
-        String token = parseResponse(sendRequest(HttpRequest.newBuilder(tokenUrl)
-                        .header("Content-Type", Forms.MEDIA_TYPE)
-                        .POST(HttpRequest.BodyPublishers.ofString(Forms.formatForm(form)))))
+        String token = parseResponse(sendRequest(new Request.Builder()
+                        .url(tokenUrl.toString())
+                        .post(RequestBody.create(
+                                ByteString.encodeUtf8(Forms.formatForm(form)), MediaType.get(Forms.MEDIA_TYPE)))))
                 .path("access_token")
                 .asText();
         if (token.isEmpty() || !CharMatcher.inRange('!', '~').matchesAllOf(token)) {
@@ -214,37 +209,56 @@ final class VtnClient implements AutoCloseable {
         return token;
     }
 
-    /** The timeout of {@link HttpRequest} ends with the headers, so this one is on the whole exchange. */
-    private HttpResponse<String> sendRequest(HttpRequest.Builder builder) throws IOException {
-        HttpRequest request = builder.setHeader("Accept", MediaTypes.JSON).build();
-        CompletableFuture<HttpResponse<String>> response = http.sendAsync(
-                request, HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofString(), MAX_RESPONSE_BYTES));
-        try {
-            return response.get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            throw new IOException(
-                    "%s %s failed: %s".formatted(request.method(), request.uri(), requireNonNullElse(e.getCause(), e)),
-                    e);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("The node is stopping");
-        } finally {
-            response.cancel(true);
+    private TextResponse sendRequest(Request.Builder builder) throws IOException {
+        Request request = builder.header("Accept", MediaTypes.JSON).build();
+        try (Response response = http.newCall(request).execute()) {
+            if (response.body().source().request(MAX_RESPONSE_BYTES + 1)) {
+                throw new IOException("The response has more than " + MAX_RESPONSE_BYTES + " bytes");
+            }
+            return new TextResponse(request, response.code(), response.body().string());
+        } catch (IOException e) {
+            throw new IOException("%s %s failed: %s".formatted(request.method(), request.url(), e), e);
         }
     }
 
-    private static JsonNode parseResponse(HttpResponse<String> response) throws IOException {
+    /** The client does not repeat this body after a lost connection, since the server may have stored the report. */
+    private static RequestBody createReportBody(String document) {
+        ByteString content = ByteString.encodeUtf8(document);
+        return new RequestBody() {
+            @Override
+            public MediaType contentType() {
+                return MediaType.get(MediaTypes.JSON);
+            }
+
+            @Override
+            public long contentLength() {
+                return content.size();
+            }
+
+            @Override
+            public void writeTo(BufferedSink sink) throws IOException {
+                sink.write(content);
+            }
+
+            @Override
+            public boolean isOneShot() {
+                return true;
+            }
+        };
+    }
+
+    private static JsonNode parseResponse(TextResponse response) throws IOException {
         if (response.statusCode() / 100 != 2) {
             throw new StatusException(response);
         }
         return Documents.MAPPER.readTree(response.body());
     }
 
-    private static String describeResponse(HttpResponse<String> response) {
+    private static String describeResponse(TextResponse response) {
         return "%s %s returned status=%d: %s"
                 .formatted(
                         response.request().method(),
-                        response.uri(),
+                        response.request().url(),
                         response.statusCode(),
                         CharMatcher.whitespace().collapseFrom(Ascii.truncate(response.body(), 300, "..."), ' '));
     }
