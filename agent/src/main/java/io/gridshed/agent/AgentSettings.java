@@ -11,10 +11,9 @@ import io.gridshed.protocol.message.ReadingChunk;
  * @param sessionCount the number of nodes with which the device keeps a session. With 1, a silent node failure leaves
  *     the device unreachable for up to a keepalive interval.
  * @param keepaliveMillis the interval between syncs of a session; it must be below the router's idle timeout
- * @param maxKeepaliveMillis the longest interval of a standby, if probes show that the router allows it. The default is
- *     below a region's {@code presence_timeout}, so that a device whose primary has failed stays present.
- * @param heartbeatCount how many keepalives expect no reply, between two that do. Heartbeats halve a keepalive's
- *     datagrams, and a device notices a failed primary that many intervals later. An idle standby is checked less often.
+ * @param maxKeepaliveMillis the longest interval of a session. If a probe shows that the router allows it, the sessions
+ *     of an idle device together send one keepalive per {@code keepaliveMillis}.
+ * @param heartbeatCount otherwise, how many keepalives of its standby expect no reply, between two that do
  * @param carriesReadings whether CoAP syncs carry the readings. Otherwise each reading takes two more datagrams, and is
  *     acknowledged as soon as it is committed.
  */
@@ -25,7 +24,7 @@ public record AgentSettings(
         int maxKeepaliveMillis,
         int heartbeatCount,
         boolean carriesReadings) {
-    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 55_000, 3, true);
+    public static final AgentSettings DEFAULTS = new AgentSettings(300, 2, 25_000, 50_000, 15, true);
 
     public AgentSettings {
         checkRange("readingIntervalSeconds", readingIntervalSeconds, 1, ReadingChunk.MAX_INTERVAL_SECONDS);
@@ -33,7 +32,7 @@ public record AgentSettings(
         // A longer interval could miss two lease renewals in a row.
         checkRange("keepaliveMillis", keepaliveMillis, 100, 180_000);
         checkRange("maxKeepaliveMillis", maxKeepaliveMillis, keepaliveMillis, 180_000);
-        checkRange("heartbeatCount", heartbeatCount, 0, 7);
+        checkRange("heartbeatCount", heartbeatCount, 0, 63);
     }
 
     public AgentSettings withReadingIntervalSeconds(int seconds) {

@@ -215,7 +215,7 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
             link.checkedMillis = nowMillis;
             link.deadlineMillis = nowMillis + Limits.REQUEST_LIFETIME_MILLIS;
         } else {
-            link.deadlineMillis = nowMillis + links.drawTimeoutMillis();
+            link.deadlineMillis = nowMillis + links.drawTimeoutMillis(link);
         }
     }
 
@@ -234,15 +234,18 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         return requestNumber;
     }
 
-    /** A curtailed device needs proof that it is current. A single session must notice its node's failure at once. */
+    /**
+     * An idle device expects one reply per keepalive interval, so that it notices the loss of all its nodes. A curtailed device
+     * expects a reply to every keepalive, because a cancel may be waiting.
+     */
     private boolean canSendHeartbeat(NodeLink link, long nowMillis) {
-        boolean isPrimary = links.isPrimary(link);
-        long checkMillis = link.checkedMillis + links.getCheckIntervalMillis(isPrimary);
+        int intervalMillis = core.runtime.settings.keepaliveMillis();
         return link.cause == Cause.KEEPALIVE
-                && nowMillis + getIntervalMillis(link) / 2 < checkMillis
-                && core.runtime.settings.heartbeatCount() > 0
-                && links.getCount() > 1
-                && !(isPrimary && (core.shadow.holdsCurtailment() || core.uploader.needsSyncReply()));
+                && !links.isPrimary(link)
+                && !core.shadow.holdsCurtailment()
+                && getIntervalMillis() == intervalMillis
+                && nowMillis + intervalMillis / 2 < link.checkedMillis + links.getCheckIntervalMillis()
+                && core.runtime.settings.heartbeatCount() > 0;
     }
 
     private void receiveSyncReply(NodeLink link, FromNode.SyncResponse response, long nowMillis) {
@@ -316,12 +319,14 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
     }
 
     private long getNextTurnMillis(NodeLink link, long nowMillis) {
-        return keepalives.getNextTurnMillis(links.getIndex(link), links.getCount(), getIntervalMillis(link), nowMillis);
+        return keepalives.getNextTurnMillis(links.getIndex(link), links.getCount(), getIntervalMillis(), nowMillis);
     }
 
-    /** The primary's interval is fixed, since its syncs are the controller's feedback. */
-    private int getIntervalMillis(NodeLink link) {
-        return links.isPrimary(link) ? core.runtime.settings.keepaliveMillis() : routerProbe.getProvenIntervalMillis();
+    /** Returns the interval of each session. The device as a whole reports at least once per keepalive interval. */
+    private int getIntervalMillis() {
+        return core.shadow.holdsCurtailment() || !links.hasAllSessions()
+                ? core.runtime.settings.keepaliveMillis()
+                : routerProbe.getProvenIntervalMillis();
     }
 
     private void sendOutput(NodeLink link, MessageKind kind) {

@@ -72,6 +72,7 @@ final class Handshaker {
 
     private void openSession(NodeLink link, Challenge challenge) {
         AgentRuntime runtime = core.runtime;
+        links.recordChallenge();
         link.candidateNode = null;
         link.session = runtime.endpoint.openSession(
                 core.credentials.key(), challenge, connectionId, link.sessionNumber, runtime.random.nextLong());

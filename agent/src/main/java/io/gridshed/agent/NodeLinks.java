@@ -18,6 +18,9 @@ final class NodeLinks {
     /** One in this many failed attempts of a link is followed by a hello to another node. */
     private static final int CANDIDATE_PERIOD = 3;
 
+    /** After this many failed attempts of a link, its node has probably failed. */
+    private static final int SUSPECT_ATTEMPT_COUNT = 2;
+
     private final DeviceCore core;
     private final RetryPolicy retries;
     private final BootstrapFallback fallback;
@@ -31,6 +34,9 @@ final class NodeLinks {
 
     /** Whether the primary has failed or the network link has come up, and no node has answered a sync since. */
     private boolean isResuming;
+
+    /** Whether a session was opened while {@link #isResuming}. */
+    private boolean hasReopenedSession;
 
     NodeLinks(DeviceCore core, RetryPolicy retries, long nowMillis) {
         this.core = core;
@@ -82,14 +88,27 @@ final class NodeLinks {
         return isResuming;
     }
 
-    /** Returns whether every link has failed often enough to look for another node. */
+    /** Returns whether every link has failed often enough to try another transport. */
     boolean hasFailedEverywhere() {
+        return getMinFailedAttemptCount() >= CANDIDATE_PERIOD;
+    }
+
+    /** Returns whether the device has its full number of sessions, and suspects the node of none. */
+    boolean hasAllSessions() {
         for (NodeLink link : links) {
-            if (link.failedAttemptCount < CANDIDATE_PERIOD) {
+            if (link.session == null || link.failedAttemptCount >= SUSPECT_ATTEMPT_COUNT) {
                 return false;
             }
         }
-        return true;
+        return links.length == core.runtime.settings.sessionCount();
+    }
+
+    private int getMinFailedAttemptCount() {
+        int minCount = Integer.MAX_VALUE;
+        for (NodeLink link : links) {
+            minCount = Math.min(minCount, link.failedAttemptCount);
+        }
+        return minCount;
     }
 
     /** Discards the link's session, and starts a handshake at {@code startMillis}. */
@@ -131,16 +150,13 @@ final class NodeLinks {
         }
     }
 
-    /** Returns the time between two answered keepalives. A standby matters less while no cancel can be waiting. */
-    int getCheckIntervalMillis(boolean isPrimary) {
-        AgentSettings settings = core.runtime.settings;
-        int keepaliveCount = settings.heartbeatCount() + 1;
-        int factor = isPrimary || core.shadow.holdsCurtailment() ? 1 : keepaliveCount;
-        return factor * keepaliveCount * settings.keepaliveMillis();
+    /** Returns the longest time between two answered keepalives of a standby. */
+    int getCheckIntervalMillis() {
+        return (core.runtime.settings.heartbeatCount() + 1) * core.runtime.settings.keepaliveMillis();
     }
 
-    long drawTimeoutMillis() {
-        return core.runtime.addJitter(retries.computeTimeoutMillis(failureCount));
+    long drawTimeoutMillis(NodeLink link) {
+        return core.runtime.addJitter(retries.computeTimeoutMillis(Math.min(failureCount, link.failedAttemptCount)));
     }
 
     /** Returns false if the node has become the primary and does not know it, so that another sync is scheduled. */
@@ -149,6 +165,7 @@ final class NodeLinks {
         link.clearFailures();
         fallback.resetTurns();
         isResuming = false;
+        hasReopenedSession = false;
         if (isPrimary(link) && !link.hasPrimaryAttempts) {
             link.scheduleExchange(nowMillis);
             return false;
@@ -162,9 +179,17 @@ final class NodeLinks {
     }
 
     void recordRefusal(NodeLink link, int retryAfterMillis, long nowMillis) {
-        long retryMillis = nowMillis + Math.max(core.runtime.addJitter(retryAfterMillis), drawTimeoutMillis());
+        long retryMillis = nowMillis + Math.max(core.runtime.addJitter(retryAfterMillis), drawTimeoutMillis(link));
         link.scheduleExchange(retryMillis);
         recordFailure(link, /* mayPromote= */ true, retryMillis, nowMillis);
+    }
+
+    /** A challenge shows that a node is live. Once per outage, that replaces the tokens which went to failed nodes. */
+    void recordChallenge() {
+        if (isResuming && !hasReopenedSession) {
+            retries.refillTokens();
+            hasReopenedSession = true;
+        }
     }
 
     /** Call it when the link's node has answered. */
@@ -192,9 +217,8 @@ final class NodeLinks {
      */
     @Nullable
     NodeAddress selectCandidate(NodeLink link) {
-        boolean isLossLikely = isConnected() || (link.session != null && retries.isInBurst());
-        int period = isLossLikely ? 2 * CANDIDATE_PERIOD : CANDIDATE_PERIOD;
-        if (link.failedAttemptCount == 0 || link.failedAttemptCount % period != 0) {
+
+        if (!isCandidateDue(link)) {
             return null;
         }
         link.failedNodeCount++;
@@ -204,6 +228,23 @@ final class NodeLinks {
             link.listedCandidateNode = link.candidateNode;
         }
         return link.candidateNode;
+    }
+
+    /**
+     * A device that suspects all its nodes tries another at once, and goes on at that pace if it has no session to keep. On a
+     * slow link, timeouts are too frequent for that.
+     */
+    private boolean isCandidateDue(NodeLink link) {
+        int attemptCount = link.failedAttemptCount;
+        int period = CANDIDATE_PERIOD;
+        if (isConnected() || (link.session != null && retries.isInBurst())) {
+            period = 2 * CANDIDATE_PERIOD; // Loss is the likelier cause.
+        } else if (!retries.hasSlowLink()
+                && getMinFailedAttemptCount() >= SUSPECT_ATTEMPT_COUNT
+                && (attemptCount == SUSPECT_ATTEMPT_COUNT || link.session == null)) {
+            period = SUSPECT_ATTEMPT_COUNT;
+        }
+        return attemptCount > 0 && attemptCount % period == 0;
     }
 
     /** Returns whether {@code helloNumber} is that of the link's candidate, which then replaces its node. */
@@ -232,6 +273,10 @@ final class NodeLinks {
         link.failedAttemptCount++;
         link.scheduleRepetition(retryMillis);
         if (!isPrimary(link)) {
+            if (link.failedAttemptCount == SUSPECT_ATTEMPT_COUNT) {
+                // The primary may have failed too.
+                requestSync(nowMillis);
+            }
             return;
         }
         isResuming = true;
@@ -282,25 +327,28 @@ final class NodeLinks {
     /** Keeps the sessions with nodes that are still listed, and opens the missing ones. */
     private void adoptNodeList(long startMillis) {
         nodeList = core.getNodeList();
+        boolean isPrimaryListed = links.length > 0 && nodeList.getNodes().contains(links[0].node);
         links = Arrays.stream(links)
                 .filter(link -> nodeList.getNodes().contains(link.node))
                 .toArray(NodeLink[]::new);
         for (NodeLink link : links) {
             link.candidateNode = null;
-            link.scheduleExchange(startMillis);
         }
         while (links.length < core.runtime.settings.sessionCount()) {
             NodeAddress node = findUnusedNode(0);
             if (node == null) {
                 break;
             }
-            int phaseMillis = core.runtime.random.nextInt(getCheckIntervalMillis(/* isPrimary= */ links.length == 0));
+            int phaseMillis = core.runtime.random.nextInt(getCheckIntervalMillis());
             var link = new NodeLink(node, startMillis - phaseMillis);
             resetSession(link, startMillis);
             links = Arrays.copyOf(links, links.length + 1);
             links[links.length - 1] = link;
         }
-        core.uploader.suspendUploads();
+        if (!isPrimaryListed) {
+            links[0].scheduleExchange(startMillis);
+            core.uploader.suspendUploads();
+        }
     }
 
     private boolean hasOutdatedNodeList() {

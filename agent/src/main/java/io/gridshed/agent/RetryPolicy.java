@@ -72,6 +72,10 @@ final class RetryPolicy {
         refillTokens();
     }
 
+    boolean hasSlowLink() {
+        return roundTrip.getSmoothedMillis() > SLOW_ROUND_TRIP_MILLIS;
+    }
+
     boolean isInBurst() {
         return burstTokenCount > 0;
     }
@@ -116,7 +120,7 @@ final class RetryPolicy {
     }
 
     private int getIntervalMillis() {
-        if (shadow.holdsCurtailment() && roundTrip.getSmoothedMillis() > SLOW_ROUND_TRIP_MILLIS) {
+        if (shadow.holdsCurtailment() && hasSlowLink()) {
             return Math.min(grantedIntervalMillis, SLOW_LINK_CURTAILED_INTERVAL_MILLIS);
         }
         return shadow.holdsCurtailment() || shadow.hasUnconfirmedToken()

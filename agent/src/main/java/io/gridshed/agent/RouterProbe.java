@@ -7,22 +7,22 @@ import io.gridshed.protocol.session.FromNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the longest keepalive interval with which a standby stays reachable after one lost keepalive. A probe asks a
+ * Finds out whether the sessions stay reachable if they share the keepalives of one session. A probe asks a
  * node for a delayed reply, whose arrival proves that the router keeps an idle mapping that long. It has its own
  * socket, so a probe that fails expires no mapping of a session.
  */
 final class RouterProbe {
-    /** Covers the delays of a keepalive, and those of a probe and its reply. */
-    private static final int MARGIN_MILLIS = 5_000;
+    /** Covers the repetitions of a lost keepalive, and the delays of a probe and its reply. */
+    private static final int MARGIN_MILLIS = 10_000;
 
-    /** How much shorter the interval is that the device tries after a failed probe. */
-    private static final int STEP_MILLIS = 5_000;
+    /** Fewer failed probes may be mere loss. */
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     private static final int REPEAT_INTERVAL_MILLIS = 3_600_000;
 
     private final DeviceCore core;
     private int provenIntervalMillis;
-    private int candidateIntervalMillis;
+    private int attemptCount;
 
     /** When the outstanding probe has failed or, without one, when the next is due. */
     private long deadlineMillis;
@@ -55,16 +55,16 @@ final class RouterProbe {
         AgentRuntime runtime = core.runtime;
         int safeIntervalMillis = runtime.settings.keepaliveMillis();
         if (session != null) {
-            if (candidateIntervalMillis <= provenIntervalMillis) {
-                provenIntervalMillis = safeIntervalMillis;
-            }
-            candidateIntervalMillis -= STEP_MILLIS;
+            provenIntervalMillis = safeIntervalMillis;
         }
-        if (candidateIntervalMillis <= safeIntervalMillis || !core.platform.hasProbeSocket()) {
+        if (attemptCount == MAX_ATTEMPT_COUNT
+                || getSharedIntervalMillis() == safeIntervalMillis
+                || !core.platform.hasProbeSocket()) {
             finishSearch(safeIntervalMillis, nowMillis + runtime.addJitter(REPEAT_INTERVAL_MILLIS));
             return;
         }
-        int delayMillis = 2 * candidateIntervalMillis + MARGIN_MILLIS;
+        int delayMillis = getSharedIntervalMillis() + MARGIN_MILLIS;
+        attemptCount++;
         session = nodeSession;
         requestNumber = runtime.endpoint.writeProbe(nodeSession, delayMillis, runtime.output);
         deadlineMillis = nowMillis + delayMillis + MARGIN_MILLIS;
@@ -78,13 +78,18 @@ final class RouterProbe {
     /** Ignores a response that does not answer the outstanding probe. */
     void receiveResponse(FromNode.SyncResponse response, long nowMillis) {
         if (isAnsweredBy(response)) {
-            finishSearch(candidateIntervalMillis, nowMillis + core.runtime.addJitter(REPEAT_INTERVAL_MILLIS));
+            finishSearch(getSharedIntervalMillis(), nowMillis + core.runtime.addJitter(REPEAT_INTERVAL_MILLIS));
         }
+    }
+
+    private int getSharedIntervalMillis() {
+        AgentSettings settings = core.runtime.settings;
+        return Math.min(settings.sessionCount() * settings.keepaliveMillis(), settings.maxKeepaliveMillis());
     }
 
     private void finishSearch(int intervalMillis, long nextSearchMillis) {
         provenIntervalMillis = intervalMillis;
-        candidateIntervalMillis = core.runtime.settings.maxKeepaliveMillis();
+        attemptCount = 0;
         deadlineMillis = nextSearchMillis;
         session = null;
     }

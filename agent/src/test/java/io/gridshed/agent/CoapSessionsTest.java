@@ -30,13 +30,13 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @Test
-    void staysReachableWithOneReplyInFourKeepalives() {
+    void staysReachableAndExpectsAReplyToEveryKeepaliveOfItsPrimary() {
         home.routerTimeoutMillis = 30_000;
         connectHome();
         network.runFor(100_000);
         int syncCount = home.completedSyncCount;
         network.runFor(1_000_000);
-        assertThat(home.completedSyncCount - syncCount).isEqualTo(10);
+        assertThat(home.completedSyncCount - syncCount).isEqualTo(40);
 
         region.setCurtailment();
         pushFromPrimary();
@@ -50,7 +50,7 @@ class CoapSessionsTest extends AgentTestBase {
     }
 
     @Test
-    void staysReachableWhileHeartbeatsGoToAFailedPrimaryAndThenReplacesIt() {
+    void staysReachableWhileItReplacesAFailedPrimary() {
         home.routerTimeoutMillis = 30_000;
         connectHome();
         region.getNode(0).isUp = false;
@@ -89,6 +89,29 @@ class CoapSessionsTest extends AgentTestBase {
 
         assertThat(network.runUntil(() -> region.getNode(2).createPush() != null, 1_000_000))
                 .isLessThan(expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, 33000", "true, false, 33000", "false, true, 20000", "true, true, 20000"})
+    void findsAThirdNodeAfterLosingBothOfItsOwn(boolean hasProbeSocket, boolean isCurtailed, int maxDelayMillis) {
+        for (int seed = 1; seed <= 50; seed++) {
+            createWorld(seed, SETTINGS);
+            region.requestIntervalMillis = 60_000;
+            home.hasProbeSocket = hasProbeSocket;
+            if (isCurtailed) {
+                connectAndCurtail();
+            } else {
+                connectHome();
+            }
+            network.runFor(200_000);
+            region.getNode(0).isUp = false;
+            region.getNode(1).isUp = false;
+            region.setRelease(0);
+
+            assertThat(network.runUntil(this::hasConfirmedDesired, 200_000))
+                    .as("seed=%d", seed)
+                    .isLessThan(maxDelayMillis);
+        }
     }
 
     @Test
@@ -348,12 +371,12 @@ class CoapSessionsTest extends AgentTestBase {
     @ParameterizedTest
     @CsvSource({
         "true, 30000, 25000",
-        "true, 80000, 35000",
-        "true, 110000, 50000",
-        "true, 180000, 55000",
+        "true, 59000, 25000",
+        "true, 61000, 50000",
+        "true, 180000, 50000",
         "false, 180000, 25000"
     })
-    void lengthensStandbyKeepaliveAsFarAsTheRouterAllows(
+    void sharesItsKeepalivesBetweenItsSessionsIfTheRouterAllows(
             boolean hasProbeSocket, int routerTimeoutMillis, int expectedIntervalMillis) {
         home.hasProbeSocket = hasProbeSocket;
         home.routerTimeoutMillis = routerTimeoutMillis;
@@ -362,7 +385,7 @@ class CoapSessionsTest extends AgentTestBase {
         region.getNodes().forEach(node -> node.receivedKinds.clear());
         network.runFor(25L * expectedIntervalMillis);
 
-        assertThat(region.getNode(0).countReceived(MessageKind.SYNC)).isEqualTo(expectedIntervalMillis / 1000);
+        assertThat(region.getNode(0).countReceived(MessageKind.SYNC)).isEqualTo(25);
         assertThat(region.getNode(1).countReceived(MessageKind.SYNC)).isEqualTo(25);
         assertThat(home.expiredMappingCount).isZero();
         region.setCurtailment();

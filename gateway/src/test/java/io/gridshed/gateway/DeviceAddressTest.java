@@ -104,7 +104,7 @@ class DeviceAddressTest {
     void answersProbeAfterItsDelayAndIgnoresItsAddress() {
         device.hasProbeSocket = true;
         deliverRequest(interceptRequest(MessageKind.PROBE), OTHER_PORT);
-        long dueMillis = cell.clock.getElapsedMillis() + 115_000;
+        long dueMillis = cell.clock.getElapsedMillis() + 60_000;
 
         assertPushArrives();
 

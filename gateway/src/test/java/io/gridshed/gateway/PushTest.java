@@ -204,9 +204,9 @@ class PushTest {
         cell.transmissions.clear();
 
         // The primary's reply is late, so that the device asks its standby too.
-        cell.addedDelayMillis = 400;
+        cell.addedDelayMillis = 550;
         device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
-        cell.runFor(1500);
+        cell.runFor(1800);
 
         assertThat(cell.transmissions)
                 .filteredOn(transmission -> transmission.deviceIndex() == DEVICE_COUNT - 1)

@@ -52,13 +52,13 @@ class SessionTest {
     }
 
     @Test
-    void leavesHeartbeatsUnansweredWithoutNews() {
+    void answersThePrimaryAndOneInSixteenKeepalivesOfTheStandby() {
         var largeCell = SimulatedCell.connectDevices(200, Map.of());
 
         largeCell.runFor(200_000);
 
         assertThat((double) largeCell.transmissions.size() / largeCell.requests.size())
-                .isBetween(0.125, 0.22);
+                .isBetween(0.5, 0.56);
     }
 
     @Test

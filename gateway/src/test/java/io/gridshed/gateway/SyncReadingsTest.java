@@ -20,7 +20,6 @@ class SyncReadingsTest {
     private final TestDevice device = cell.devices.getFirst();
     private final long firstStartMillis = (cell.clock.getEpochMillis() / INTERVAL_MILLIS - 10) * INTERVAL_MILLIS;
 
-    /** The primary's next three keepalives are then heartbeats. */
     @BeforeEach
     void awaitAnsweredKeepalive() {
         runUntil(() -> cell.transmissions.stream().anyMatch(sent -> sent.findCommand() != null));
@@ -31,9 +30,10 @@ class SyncReadingsTest {
     void commitsEachReadingOnceAndAcknowledgesItWithoutAnUpload() {
         appendReading(0);
         runUntil(() -> isStored(0));
+        assertThat(device.acknowledgedIntervalStarts).isEmpty();
         appendReading(1);
         runUntil(() -> isStored(1));
-        assertThat(device.acknowledgedIntervalStarts).isEmpty();
+        assertThat(device.acknowledgedIntervalStarts).doesNotContain(firstStartMillis + INTERVAL_MILLIS);
 
         runUntil(() -> device.acknowledgedIntervalStarts.size() == 2);
 

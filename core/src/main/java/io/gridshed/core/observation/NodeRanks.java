@@ -7,22 +7,29 @@ import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Ranks the nodes of a cell for each device, by the rendezvous hash with which the device chooses them. Its two
- * highest-ranked nodes are its <em>replicas</em>, and get all its observations. Thread-safe.
+ * Ranks the nodes of a cell for each device, by the rendezvous hash with which the device chooses them. Its
+ * <em>replicas</em> get all its observations: the two highest-ranked nodes and, if those share a zone, the highest-ranked
+ * node of the other zones. Ranks do not depend on zones, so nodes that disagree on zones agree on partitions. Thread-safe.
  *
  * <p>A node is identified by its index in the {@link NodeList}, and a set of nodes is a mask of these indexes. Between
  * nodes, whose lists differ while one is added or removed, it is identified by the hash of its address.
  */
 public final class NodeRanks {
+    /** The least number of replicas, in a cell with that many nodes. */
     public static final int REPLICA_COUNT = 2;
 
-    /** Three node indexes and a marker bit take 2 bytes per device. Lower ranks are computed from the identifier. */
+    /**
+     * Three node indexes and a marker bit take 2 bytes per device: the replicas, and then the next rank. Other ranks are
+     * computed from the identifier.
+     */
     private static final int CACHED_RANK_COUNT = 3;
 
     private static final int NODE_BITS = 5;
@@ -35,14 +42,48 @@ public final class NodeRanks {
 
     private final NodeList nodeList;
     private final int localNodeIndex;
+
+    /** By node index: the nodes of its zone. */
+    private final int[] zoneMasks;
+
     private final DeviceRegistry registry;
     private final IntColumn cachedRanks = new IntColumn();
     private final LinkedHashMap<Integer, CachedPartition> partitionsByNodeMask = new LinkedHashMap<>();
 
+    /** Creates the ranks of a cell without zones. */
     public NodeRanks(NodeList nodeList, NodeAddress localNode, DeviceRegistry registry) {
+        this(nodeList, Map.of(), localNode, registry);
+    }
+
+    /** @param zonesByNode with fewer than two zones, each node counts as a zone of its own */
+    public NodeRanks(
+            NodeList nodeList, Map<NodeAddress, String> zonesByNode, NodeAddress localNode, DeviceRegistry registry) {
         this.nodeList = nodeList;
         this.registry = registry;
         localNodeIndex = getNodeIndex(localNode);
+        Map<String, Integer> masksByZone = new HashMap<>();
+        zonesByNode.forEach((node, zone) -> masksByZone.merge(zone, 1 << getNodeIndex(node), Integer::sum));
+        zoneMasks = IntStream.range(0, getNodeCount())
+                .map(nodeIndex -> 1 << nodeIndex)
+                .toArray();
+        if (masksByZone.size() > 1) {
+            for (int zoneMask : masksByZone.values()) {
+                IntStream.of(listNodeIndexes(zoneMask)).forEach(nodeIndex -> zoneMasks[nodeIndex] = zoneMask);
+            }
+        }
+    }
+
+    public NodeList getNodeList() {
+        return nodeList;
+    }
+
+    public int getAllNodesMask() {
+        return -1 >>> (Integer.SIZE - getNodeCount());
+    }
+
+    /** Returns the nodes in the zone of {@code nodeIndex}, that node included. */
+    public int getZoneMask(int nodeIndex) {
+        return zoneMasks[nodeIndex];
     }
 
     public int getNodeIndex(NodeAddress node) {
@@ -108,13 +149,17 @@ public final class NodeRanks {
 
     public int getReplicaMask(int deviceIndex) {
         int ranks = getCachedRanks(deviceIndex);
-        return (1 << getRankedNode(ranks, 0)) | (1 << getRankedNode(ranks, 1));
+        return (1 << getRankedNode(ranks, 0))
+                | (1 << getRankedNode(ranks, 1))
+                | (getSharedZoneMask(ranks) == 0 ? 0 : 1 << getRankedNode(ranks, 2));
     }
 
     /** Returns the device's highest-ranked node in {@code nodeMask}, which must not be empty. */
     public int findBestNode(int deviceIndex, int nodeMask) {
         int ranks = getCachedRanks(deviceIndex);
-        for (int rank = 0; rank < CACHED_RANK_COUNT; rank++) {
+        // A third replica may rank below further nodes in the zone of the first two.
+        int validRankCount = (nodeMask & getSharedZoneMask(ranks)) == 0 ? CACHED_RANK_COUNT : REPLICA_COUNT;
+        for (int rank = 0; rank < validRankCount; rank++) {
             if (containsNode(nodeMask, getRankedNode(ranks, rank))) {
                 return getRankedNode(ranks, rank);
             }
@@ -132,7 +177,7 @@ public final class NodeRanks {
 
     /** Ranks the devices that were enrolled since the last call, so that no later call has to. */
     public void rankNewDevices() {
-        var _ = findLocalDevices(-1 >>> (Integer.SIZE - getNodeCount()));
+        var _ = findLocalDevices(getAllNodesMask());
     }
 
     private RoaringBitmap findLocalDevices(int nodeMask) {
@@ -171,16 +216,30 @@ public final class NodeRanks {
         int firstIndex = deviceIndex - deviceIndex % BLOCK_DEVICE_COUNT;
         for (int index = firstIndex; index < Math.min(deviceCount, firstIndex + BLOCK_DEVICE_COUNT); index++) {
             if (cachedRanks.getValue(index) == 0) {
-                int[] nodeIndexes =
-                        nodeList.rankNodes(registry.getDeviceId(index), NodeList.ALL_NODES, CACHED_RANK_COUNT);
-                int ranks = 1 << (CACHED_RANK_COUNT * NODE_BITS);
-                for (int rank = 0; rank < CACHED_RANK_COUNT; rank++) {
-                    ranks |= nodeIndexes[Math.min(rank, nodeIndexes.length - 1)] << (rank * NODE_BITS);
-                }
-                cachedRanks.setValue(index, ranks);
+                cachedRanks.setValue(index, computeRanks(registry.getDeviceId(index)));
             }
         }
         return cachedRanks.getValue(deviceIndex);
+    }
+
+    private int computeRanks(String deviceId) {
+        int[] nodeIndexes = nodeList.rankNodes(deviceId, NodeList.ALL_NODES, CACHED_RANK_COUNT);
+        int lastRank = nodeIndexes.length - 1;
+        int ranks = (1 << (CACHED_RANK_COUNT * NODE_BITS))
+                | (nodeIndexes[Math.min(1, lastRank)] << NODE_BITS)
+                | nodeIndexes[0];
+        int zoneMask = getSharedZoneMask(ranks);
+        int thirdIndex = zoneMask == 0 ? nodeIndexes[lastRank] : nodeList.rankNodes(deviceId, ~zoneMask, 1)[0];
+        return ranks | (thirdIndex << (2 * NODE_BITS));
+    }
+
+    /** Returns the nodes of the zone that has both of the two highest-ranked nodes, or 0 if no zone does. */
+    private int getSharedZoneMask(int ranks) {
+        int firstIndex = getRankedNode(ranks, 0);
+        int secondIndex = getRankedNode(ranks, 1);
+        return firstIndex != secondIndex && containsNode(zoneMasks[firstIndex], secondIndex)
+                ? zoneMasks[firstIndex]
+                : 0;
     }
 
     private static int getRankedNode(int ranks, int rank) {

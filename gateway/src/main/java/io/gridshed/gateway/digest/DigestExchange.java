@@ -1,6 +1,7 @@
 package io.gridshed.gateway.digest;
 
 import com.google.common.primitives.Ints;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
@@ -8,6 +9,7 @@ import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.observation.ObservationCodec;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.proto.Digest;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,7 +18,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
@@ -41,6 +45,9 @@ public final class DigestExchange {
     private static final Duration COPY_LIFETIME = SILENCE_TIMEOUT.multipliedBy(2);
     private static final Duration URGENCY_DURATION = Duration.ofSeconds(2);
 
+    /** A peer leaves the devices' node lists after this long without a digest. It outlasts a restart. */
+    private static final Duration UNLISTING_DELAY = Duration.ofSeconds(30);
+
     private final NodeRanks ranks;
     private final DeviceObservations observations;
     private final TimeSource timeSource;
@@ -48,6 +55,7 @@ public final class DigestExchange {
     private final AtomicReferenceArray<@Nullable Subscriber> subscribers;
     private final AtomicReferenceArray<@Nullable Subscription> subscriptions;
     private final AtomicLongArray copyExpiryNanos;
+    private volatile DeviceNodeLists deviceNodeLists;
     private volatile long catchUpEndNanos;
     private volatile long urgencyStartNanos;
     private volatile long urgencyEndNanos;
@@ -65,6 +73,7 @@ public final class DigestExchange {
         this.timeSource = timeSource;
         observations = new DeviceObservations(ranks::isLocalReplica);
         localMask = 1 << ranks.getLocalNodeIndex();
+        deviceNodeLists = new DeviceNodeLists(ranks, ranks.getAllNodesMask());
         subscribers = new AtomicReferenceArray<>(ranks.getNodeCount());
         subscriptions = new AtomicReferenceArray<>(ranks.getNodeCount());
         long nowNanos = timeSource.getMonotonicNanos();
@@ -78,8 +87,14 @@ public final class DigestExchange {
     public static DigestExchange createExchange(NodeContext context, DeviceRegistry registry) {
         NodeList nodeList =
                 BootstrapNodes.createNodeList(context.config(), context.node().site());
+        Map<NodeAddress, String> zonesByNode = new HashMap<>();
+        for (NodeConfig node : context.config().getSiteNodes(context.node().site())) {
+            if (node.zone() != null) {
+                zonesByNode.put(node.toNodeAddress(), node.zone());
+            }
+        }
         return new DigestExchange(
-                new NodeRanks(nodeList, context.node().toNodeAddress(), registry), context.timeSource());
+                new NodeRanks(nodeList, zonesByNode, context.node().toNodeAddress(), registry), context.timeSource());
     }
 
     public NodeRanks getRanks() {
@@ -88,6 +103,10 @@ public final class DigestExchange {
 
     public DeviceObservations getObservations() {
         return observations;
+    }
+
+    public DeviceNodeLists getDeviceNodeLists() {
+        return deviceNodeLists;
     }
 
     /** @param listener is told that the next {@link #sendDigests} is urgent; it must not block */
@@ -122,6 +141,7 @@ public final class DigestExchange {
 
     /** Sends each subscriber a digest, with or without rows. */
     public void sendDigests() {
+        updateDeviceNodeLists();
         int[] deviceIndexes;
         List<ServingPair> pairs;
         synchronized (pendingLock) {
@@ -258,6 +278,19 @@ public final class DigestExchange {
             nodeMask |= subscription != null && filter.test(subscription) ? 1 << nodeIndex : 0;
         }
         return nodeMask;
+    }
+
+    /** If no majority of the nodes is live, this node was probably the one that was paused or cut off. */
+    private void updateDeviceNodeLists() {
+        long minExpiryNanos = timeSource.getMonotonicNanos() - UNLISTING_DELAY.toNanos() + COPY_LIFETIME.toNanos();
+        int liveMask = localMask;
+        for (int nodeIndex = 0; nodeIndex < ranks.getNodeCount(); nodeIndex++) {
+            liveMask |= copyExpiryNanos.get(nodeIndex) - minExpiryNanos > 0 ? 1 << nodeIndex : 0;
+        }
+        int listedMask = 2 * Integer.bitCount(liveMask) > ranks.getNodeCount() ? liveMask : ranks.getAllNodesMask();
+        if (listedMask != deviceNodeLists.getLiveMask()) {
+            deviceNodeLists = new DeviceNodeLists(ranks, listedMask);
+        }
     }
 
     private void routeDevice(int deviceIndex, int liveMask) {

@@ -136,7 +136,7 @@ public final class GatewayCore {
                 pushes.getConfirmations(),
                 clock.getMonotonicMillis());
         var grants = new SyncResponder.Grants(credits, budget);
-        var nodeLists = new SyncResponder.NodeLists(dependencies.region(), dependencies.nodeLists());
+        var nodeLists = new SyncResponder.NodeLists(digests::getDeviceNodeLists, dependencies.nodeLists());
         var handlers = new GatewayShard.Handlers(
                 pushes,
                 new SyncResponder(

@@ -4,6 +4,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowCursor;
 import io.gridshed.core.region.ShadowTable;
+import io.gridshed.gateway.digest.DeviceNodeLists;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.ChunkView;
@@ -17,8 +18,9 @@ import io.gridshed.protocol.payload.PayloadWriter;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a shard's syncs until a read barrier that started after their arrival has completed, then answers them. */
 final class SyncResponder {
@@ -28,7 +30,7 @@ final class SyncResponder {
     private static final long KEEPALIVE_BARRIER_AGE_NANOS = 2_000_000_000L;
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
-    record NodeLists(String ownRegion, Map<String, NodeList> byRegion) {}
+    record NodeLists(Supplier<DeviceNodeLists> getOwnLists, Map<String, NodeList> byRegion) {}
 
     /** The sources of the two permissions in a reply. */
     record Grants(BacklogCreditAllocator credits, DatagramBudget budget) {}
@@ -55,7 +57,7 @@ final class SyncResponder {
     private final ShadowTable shadows;
     private final SessionStates sessions;
     private final PushScheduler pushes;
-    private final NodeList nodeList;
+
     private final ShadowCursor state;
     private final ByteWriter reply = new ByteWriter(Coap.MAX_DATAGRAM_LENGTH);
     private final ObjectPool<PendingSync> pendingSyncPool = new ObjectPool<>(PendingSync::new);
@@ -92,7 +94,6 @@ final class SyncResponder {
         this.sessions = sessions;
         this.pushes = pushes;
         state = shadows.createCursor();
-        nodeList = Objects.requireNonNull(nodeLists.byRegion().get(nodeLists.ownRegion()));
     }
 
     /** @param storedCount how many of the first readings in {@code request} are durable */
@@ -157,7 +158,7 @@ final class SyncResponder {
      * recent barrier may be cut off, so it takes the long path, on which the device learns that it needs another node.
      */
     private boolean isKeepalive(int deviceIndex, SyncRequestView request) {
-        if (request.isPrimary() && (!request.isHeartbeat() || request.nodeListVersion() != nodeList.getVersion())) {
+        if (request.isPrimary() && (!request.isHeartbeat() || findNewNodeList(deviceIndex, request) != null)) {
             return false;
         }
         StatusView status = request.status();
@@ -203,7 +204,7 @@ final class SyncResponder {
                 state,
                 GatewayClock.computeDeliverByMillis(regionTimeMillis),
                 credit,
-                request.nodeListVersion() == nodeList.getVersion() ? null : nodeList);
+                findNewNodeList(deviceIndex, request));
         ChunkView readings = request.readings();
         PayloadWriter.writeCurrentExtensions(
                 reply,
@@ -217,6 +218,15 @@ final class SyncResponder {
             pushes.handleReplySent(slot);
         }
         return true;
+    }
+
+    /** Only the primary sends a list. Two nodes may disagree on it, and a device may sync with both after each change. */
+    private @Nullable NodeList findNewNodeList(int deviceIndex, SyncRequestView request) {
+        if (!request.isPrimary()) {
+            return null;
+        }
+        NodeList nodeList = nodeLists.getOwnLists().get().getNodeList(deviceIndex);
+        return request.nodeListVersion() == nodeList.getVersion() ? null : nodeList;
     }
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */

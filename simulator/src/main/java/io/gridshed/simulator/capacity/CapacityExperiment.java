@@ -3,6 +3,7 @@ package io.gridshed.simulator.capacity;
 import static io.gridshed.simulator.capacity.ExperimentRun.CANCEL_COMMIT_SECONDS;
 import static io.gridshed.simulator.capacity.ExperimentRun.ROUND_COMMIT_SECONDS;
 
+import io.gridshed.client.operator.Checks;
 import io.gridshed.simulator.fleet.settings.Distribution;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
@@ -18,6 +19,9 @@ public enum CapacityExperiment {
     UNEVEN_STORM,
     POWER_LOSS,
     FEEDER_OUTAGE,
+    DISPATCH_AFTER_LOSS,
+    CANCEL_AFTER_LOSS,
+    SUCCESSIVE_LOSSES,
     OVERLOAD;
 
     /** The demands of {@link #OVERLOAD}, as multiples of the cell's capacity. */
@@ -25,6 +29,9 @@ public enum CapacityExperiment {
 
     /** By then the fleet has connected. */
     private static final double START_SECONDS = 70;
+
+    /** By then nearly every device has probed its router. */
+    private static final double PROBING_SECONDS = 730;
 
     private static final double OVERLOAD_SECONDS = 10;
     private static final List<LinkClass> HOME_LINKS =
@@ -47,6 +54,9 @@ public enum CapacityExperiment {
             case UNEVEN_STORM -> runUnevenStorm(run);
             case POWER_LOSS -> runPowerLoss(run);
             case FEEDER_OUTAGE -> runFeederOutage(run);
+            case DISPATCH_AFTER_LOSS -> runDispatchAfterLoss(run, /* gapSeconds= */ 0);
+            case CANCEL_AFTER_LOSS -> runCancelAfterLoss(run);
+            case SUCCESSIVE_LOSSES -> runDispatchAfterLoss(run, /* gapSeconds= */ 150);
             case OVERLOAD -> runOverload(run);
         }
         return run.figures;
@@ -117,6 +127,30 @@ public enum CapacityExperiment {
         run.cell.runFor(5);
         run.measureRound("event", 0.3, ROUND_COMMIT_SECONDS, 20);
         run.measureCancel(CANCEL_COMMIT_SECONDS, 30);
+    }
+
+    private static void runDispatchAfterLoss(ExperimentRun run, double gapSeconds) {
+        run.cell.runFor(PROBING_SECONDS);
+        run.measureRates("idle", 100);
+        loseTwoNodes(run.cell, gapSeconds);
+        run.measureRound("event", 0.5, ROUND_COMMIT_SECONDS, 150);
+        run.measureRates("degraded", 50);
+    }
+
+    private static void runCancelAfterLoss(ExperimentRun run) {
+        run.cell.runFor(PROBING_SECONDS);
+        run.measureRound("event", 0.5, ROUND_COMMIT_SECONDS, 100);
+        loseTwoNodes(run.cell, /* gapSeconds= */ 0);
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 120);
+    }
+
+    /** The fourth node and then the first, which is the leader, lose power. Of three zones, they share one. */
+    private static void loseTwoNodes(ModelCell cell, double gapSeconds) {
+        Checks.checkInput(cell.nodes.size() >= 5, "node_count=" + cell.nodes.size() + " must be at least 5");
+        cell.nodes.get(3).cutPower();
+        cell.runFor(gapSeconds);
+        cell.cutLeaderPower();
+        cell.runFor(1);
     }
 
     /** The links of random homes return, again and again. Each return asks for one sync with each of two nodes. */

@@ -17,17 +17,19 @@ public record CapacityParameters(
         int deviceCount,
         int scale,
         int nodeCount,
+        int zoneCount,
         double shardCores,
         double fleetCores,
         int linkPacketsPerS,
         long seed) {
     /** The largest region of 5M devices, on five machines of its own. */
-    private static final CapacityParameters DEFAULTS = new CapacityParameters(1_710_000, 50, 5, 4, 0, 150_000, 1);
+    private static final CapacityParameters DEFAULTS = new CapacityParameters(1_710_000, 50, 5, 1, 4, 0, 150_000, 1);
 
     public CapacityParameters {
         checkArgument(scale >= 1, "scale=%s must be at least 1", scale);
         checkArgument(deviceCount / scale >= 100, "device_count=%s must be at least 100 times scale", deviceCount);
         checkArgument(nodeCount >= 3 && nodeCount <= 30, "node_count=%s must be from 3 to 30", nodeCount);
+        checkArgument(zoneCount >= 1, "zone_count=%s must be at least 1", zoneCount);
         checkArgument(shardCores > 0, "shard_cores=%s must be positive", shardCores);
         checkArgument(fleetCores >= 0, "fleet_cores=%s must not be negative", fleetCores);
         checkArgument(linkPacketsPerS > 0, "link_packets_per_s=%s must be positive", linkPacketsPerS);

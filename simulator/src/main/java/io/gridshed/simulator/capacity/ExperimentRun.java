@@ -91,10 +91,12 @@ final class ExperimentRun {
     /** Runs for {@code seconds}, and records the rates of the devices' datagrams and of their completed syncs. */
     void measureRates(String name, double seconds) {
         long datagramCount = cell.deviceDatagramCount;
+        long nodeDatagramCount = cell.nodeDatagramCount;
         long syncCount = cell.completedSyncCount;
         cell.runFor(seconds);
         double factor = cell.parameters.scale() / seconds;
         figures.put(name + "_datagrams_per_s", factor * (cell.deviceDatagramCount - datagramCount));
+        figures.put(name + "_node_datagrams_per_s", factor * (cell.nodeDatagramCount - nodeDatagramCount));
         figures.put(name + "_syncs_per_s", factor * (cell.completedSyncCount - syncCount));
     }
 

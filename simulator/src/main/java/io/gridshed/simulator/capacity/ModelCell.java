@@ -29,6 +29,7 @@ final class ModelCell implements TimeSource {
     final List<ModelHome> homes = new ArrayList<>();
 
     long deviceDatagramCount;
+    long nodeDatagramCount;
     long completedSyncCount;
     long handshakeCount;
 
@@ -99,6 +100,7 @@ final class ModelCell implements TimeSource {
     }
 
     void sendToHome(int serverPort, byte[] datagram) {
+        nodeDatagramCount++;
         int deviceIndex = devices.readDeviceIndex(datagram);
         runOnFleetProcessors(() -> homes.get(deviceIndex).receiveDatagram(serverPort, datagram));
     }

@@ -74,14 +74,15 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
 
     void receiveDatagram(byte[] datagram, long nowMillis) {
         FromNode message = agent.decodeDatagram(datagram, 0, datagram.length);
+        if (message == null || (agent.isProbeReply(message) && !home.hasProbeMapping())) {
+            return;
+        }
         if (message instanceof FromNode.SyncResponse response
                 && !(response.reply() instanceof SyncReply.Unavailable)
                 && agent.findRequestSentMillis(response) != DeviceAgent.NOT_OUTSTANDING) {
             home.countAcceptedReply();
         }
-        if (message != null) {
-            agent.receiveMessage(message, nowMillis);
-        }
+        agent.receiveMessage(message, nowMillis);
     }
 
     void notifyLinkUp(long nowMillis) {
@@ -99,7 +100,12 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
 
     @Override
     public void sendDatagram(NodeAddress node, MessageKind kind, ByteWriter datagram) {
-        home.sendDatagram(kind.selectUdpPort(node), datagram.toByteArray(), kind.confirmsAppliedState());
+        home.sendDatagram(kind.selectUdpPort(node), datagram.toByteArray(), kind);
+    }
+
+    @Override
+    public boolean hasProbeSocket() {
+        return true;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.capacity;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Maps;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.region.RegionState;
@@ -62,7 +63,11 @@ final class ModelGateway implements ControlReplica {
         readings = new ModelReadingSink(cell, node);
         NodeList nodeList = NodeList.parseNodes(cell.formatNodeList());
         NodeAddress address = NodeAddress.parseAddress(ModelNode.formatAddress(node.nodeIndex));
-        digests = new DigestExchange(new NodeRanks(nodeList, address, getState().getRegistry()), cell);
+        Map<NodeAddress, String> zonesByNode = Maps.toMap(
+                nodeList.getNodes(),
+                peer -> "zone-" + ModelNode.getNodeIndex(peer.devicePort()) % cell.parameters.zoneCount());
+        digests = new DigestExchange(
+                new NodeRanks(nodeList, zonesByNode, address, getState().getRegistry()), cell);
         digestStreams = new SimulatedDigestStreams(digests);
         cell.events.scheduleTask(0, this::pollDigestStreams);
         core = GatewayCore.createCore(

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.capacity;
 
+import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class ModelHome {
     private final ModelCell cell;
     private final HomeLink link;
 
-    /** By server port: when its mapping was last refreshed. */
+    /** By server port: when its mapping was last refreshed. The last element is for the probe socket. */
     private final int[] mappingMillis;
 
     private @Nullable ModelDevice device;
@@ -34,7 +35,7 @@ final class ModelHome {
         this.cell = cell;
         this.deviceIndex = deviceIndex;
         this.link = link;
-        mappingMillis = new int[ModelNode.getDevicePort(cell.parameters.nodeCount())];
+        mappingMillis = new int[ModelNode.getDevicePort(cell.parameters.nodeCount()) + 1];
     }
 
     void bootDevice(ModelDevice.Factory factory) {
@@ -89,17 +90,21 @@ final class ModelHome {
         cell.completedSyncCount++;
     }
 
-    void sendDatagram(int serverPort, byte[] datagram, boolean confirmsAppliedState) {
+    void sendDatagram(int serverPort, byte[] datagram, MessageKind kind) {
         if (isLinkUp) {
             cell.deviceDatagramCount++;
-            long confirmedIndex = confirmsAppliedState ? appliedIndex : 0;
-            cell.runOnFleetProcessors(() -> transmitDatagram(serverPort, datagram, confirmedIndex));
+            long confirmedIndex = kind.confirmsAppliedState() ? appliedIndex : 0;
+            cell.runOnFleetProcessors(() -> transmitDatagram(serverPort, datagram, kind, confirmedIndex));
         }
+    }
+
+    boolean hasProbeMapping() {
+        return hasMapping(mappingMillis.length - 1);
     }
 
     /** Takes a datagram that has left a node. */
     void receiveDatagram(int serverPort, byte[] datagram) {
-        if (!isLinkUp || mappingMillis[serverPort] < link.findEarliestMappingMillis(cell.getNowMillis())) {
+        if (!isLinkUp || !hasMapping(serverPort)) {
             return;
         }
         for (int copyCount = link.drawDownlinkCopyCount(); copyCount > 0; copyCount--) {
@@ -107,12 +112,17 @@ final class ModelHome {
         }
     }
 
+    private boolean hasMapping(int index) {
+        return mappingMillis[index] >= link.findEarliestMappingMillis(cell.getNowMillis());
+    }
+
     /** A lost datagram refreshes no mapping. */
-    private void transmitDatagram(int serverPort, byte[] datagram, long confirmedIndex) {
+    private void transmitDatagram(int serverPort, byte[] datagram, MessageKind kind, long confirmedIndex) {
         long nowMicros = cell.events.getNowMicros();
         long sentMicros = link.enqueueUplink(nowMicros, datagram.length);
         for (int count = sentMicros == HomeLink.DROPPED ? 0 : link.drawUplinkCopyCount(); count > 0; count--) {
-            mappingMillis[serverPort] = (int) cell.getNowMillis();
+            mappingMillis[kind == MessageKind.PROBE ? mappingMillis.length - 1 : serverPort] =
+                    (int) cell.getNowMillis();
             cell.events.scheduleTask(sentMicros - nowMicros + link.drawDelayMicros(), () -> {
                 contactMillis = cell.getNowMillis();
                 if (confirmedIndex >= awaitedIndex) {

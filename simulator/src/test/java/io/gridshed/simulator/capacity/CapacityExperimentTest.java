@@ -41,6 +41,31 @@ class CapacityExperimentTest {
     }
 
     @Test
+    void reachesDevicesThatLoseBothOfTheirNodes() {
+        Map<String, Integer> overrides = Map.of("device_count", 240_000, "scale", 100);
+        Map<String, Double> dispatch = runExperiment(CapacityExperiment.DISPATCH_AFTER_LOSS, overrides);
+        Map<String, Double> cancel = runExperiment(CapacityExperiment.CANCEL_AFTER_LOSS, overrides);
+
+        assertThat(dispatch.get("event_p95_s")).isLessThan(30);
+        assertThat(dispatch.get("event_max_s")).isLessThan(60);
+        assertThat(cancel.get("cancel_p95_s")).isLessThan(15);
+        assertThat(cancel.get("cancel_max_s")).isLessThan(60);
+        double datagramsPerSecond = dispatch.get("idle_datagrams_per_s") + dispatch.get("idle_node_datagrams_per_s");
+        assertThat(60 * datagramsPerSecond / 240_000)
+                .as("datagrams per device and minute")
+                .isLessThan(6.2);
+    }
+
+    @Test
+    void pushesToEveryDeviceAfterTheLossOfAZone() {
+        Map<String, Double> figures = runExperiment(
+                CapacityExperiment.DISPATCH_AFTER_LOSS,
+                Map.of("device_count", 240_000, "scale", 100, "node_count", 6, "zone_count", 3));
+
+        assertThat(figures.get("event_p99_s")).isLessThan(5);
+    }
+
+    @Test
     void repeatsExactly() {
         Map<String, Integer> overrides = Map.of("device_count", 10_000, "node_count", 3);
 
