@@ -34,6 +34,7 @@ public final class CenterMigration implements ReleasedStateMachine {
                 SnapshotRecord::getDevicePage,
                 page -> SnapshotRecord.newBuilder().setDevicePage(page).build()));
         steps.add(new OpenAdrEventStep());
+        steps.add(new DecisionPrincipalStep());
         return steps;
     }
 

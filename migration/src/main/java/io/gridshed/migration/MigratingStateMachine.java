@@ -1,15 +1,11 @@
 package io.gridshed.migration;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
-import io.gridshed.migration.proto.Checkpoint;
 import io.gridshed.migration.proto.SnapshotStart;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,10 +22,7 @@ final class MigratingStateMachine implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(MigratingStateMachine.class);
     private static final int LAST_RELEASED_VERSION = 4;
     private static final byte[] NO_RESULT = {};
-    private static final byte[] CHECKPOINT = Checkpoint.newBuilder()
-            .setFormatVersion(LAST_RELEASED_VERSION + 1)
-            .build()
-            .toByteArray();
+    private static final byte[] CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION + 1);
 
     private final StateMachine live;
     private final Supplier<ReleasedStateMachine> createReleased;
@@ -58,7 +51,7 @@ final class MigratingStateMachine implements StateMachine {
 
     @Override
     public synchronized byte[] applyEntry(long index, byte[] entry) {
-        if (readFormatVersion(entry) <= LAST_RELEASED_VERSION) {
+        if (Checkpoints.readFormatVersion(entry) <= LAST_RELEASED_VERSION) {
             return isMigrationPending ? replayEntry(index, entry) : skipEntry(index);
         }
         if (isMigrationPending) {
@@ -166,19 +159,6 @@ final class MigratingStateMachine implements StateMachine {
         try (InputStream input = Files.newInputStream(file)) {
             SnapshotStart start = SnapshotStart.parseDelimitedFrom(input);
             return start != null && start.getHeader().getFormatVersion() <= LAST_RELEASED_VERSION;
-        }
-    }
-
-    /** Fields are serialized in the order of their numbers, so this reads two bytes of an entry of any size. */
-    private static int readFormatVersion(byte[] entry) {
-        try {
-            CodedInputStream input = CodedInputStream.newInstance(entry);
-            if (WireFormat.getTagFieldNumber(input.readTag()) != Checkpoint.FORMAT_VERSION_FIELD_NUMBER) {
-                throw new IOException("The first field is not format_version");
-            }
-            return input.readUInt32();
-        } catch (IOException e) {
-            throw new UncheckedIOException("A log entry is malformed", e);
         }
     }
 }

@@ -38,4 +38,14 @@ class ConversionTest {
                 .containsExactly("d1");
         assertThat(region.getState().captureSnapshot().toList()).isEqualTo(releasedParts);
     }
+
+    @Test
+    void givesADecisionOfVersion3ThePrincipalOfItsAuditRecord() throws IOException {
+        var center = new ReleasedCenter();
+        center.formatVersion = 3;
+        center.applyEntry("request { request_id: 'key' principal: 'nurse' is_repeatable: true }");
+
+        assertThat(center.migrateState().findDecision("key").orElseThrow().getPrincipal())
+                .isEqualTo("nurse");
+    }
 }

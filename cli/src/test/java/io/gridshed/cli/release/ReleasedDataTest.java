@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each release stored opens whole, and gives the answers that the release gave. */
 @ParameterizedClass
-@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f"})
+@ValueSource(strings = {"36f9b54", "39bdb798", "f594c82f", "f5ea7f3c"})
 class ReleasedDataTest {
     @Parameter
     String release;

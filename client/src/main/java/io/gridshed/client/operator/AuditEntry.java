@@ -1,7 +1,5 @@
 package io.gridshed.client.operator;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
 import io.gridshed.core.center.AuditLog;
@@ -29,11 +27,6 @@ public record AuditEntry(
         String detail,
         String hash,
         Subject subject) {
-
-    /** A center of release 0.1.0 sends no subject. */
-    public AuditEntry {
-        subject = requireNonNullElse(subject, new Subject(List.of(), List.of(), List.of(), List.of(), List.of()));
-    }
 
     /**
      * What an action concerned, with at most 100 homes and 100 devices.

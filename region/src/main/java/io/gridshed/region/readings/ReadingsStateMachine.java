@@ -40,7 +40,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the readings log to the reading store and the result versions. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 3);
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 4);
     private static final int SNAPSHOT_VERSION = 2;
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";

@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.consensus.CheckpointProposer;
 import io.gridshed.replication.consensus.Envelope;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.MembershipSteps;
@@ -67,6 +68,7 @@ final class LocalReplica implements ReplicaView {
     private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final BooleanSupplier readiness;
+    private final CheckpointProposer checkpoints;
     private final BackoffProperties timeouts;
     private final ReachabilityProbe reachability;
     private final ReplicaHealth health = new ReplicaHealth();
@@ -101,13 +103,15 @@ final class LocalReplica implements ReplicaView {
             ReplicaDirectory directory,
             SnapshotStore snapshots,
             PeerCaller peers,
-            BooleanSupplier readiness)
+            BooleanSupplier readiness,
+            CheckpointProposer checkpoints)
             throws IOException {
         this.server = server;
         this.options = options;
         this.directory = directory;
         this.snapshots = snapshots;
         this.readiness = readiness;
+        this.checkpoints = checkpoints;
         groupId = RatisTypes.toGroupId(options.groupName());
         division = server.getDivision(groupId);
         timeouts = BackoffProperties.installProperties(division, directory);
@@ -194,6 +198,7 @@ final class LocalReplica implements ReplicaView {
                 .setLastEntryIndex(lastEntry.getIndex())
                 .setIsInitialized(directory.isInitialized())
                 .setIsReady(isReady)
+                .setIsMigrationPrepared(checkpoints.isPrepared())
                 .setFencedTerm(fencedTerm)
                 .setLeaderId(leaderId == null ? "" : leaderId.toString())
                 .setIsStalled(health.isStalled())

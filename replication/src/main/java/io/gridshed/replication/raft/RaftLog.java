@@ -19,6 +19,7 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.SuspendAwareTicker;
 import io.gridshed.replication.consensus.CatchUp;
+import io.gridshed.replication.consensus.CheckpointProposer;
 import io.gridshed.replication.consensus.ElectionDeadline;
 import io.gridshed.replication.consensus.LogPosition;
 import io.gridshed.replication.consensus.Members;
@@ -76,7 +77,7 @@ public final class RaftLog implements ReplicatedLog {
     private static final long NOT_LEADING = -1;
 
     private final LogOptions options;
-    private final StateMachine stateMachine;
+    private final CheckpointProposer checkpoints;
     private final ReplicaDirectory directory;
     private final VoteFilter voteFilter = new VoteFilter();
     private final Leadership leadership = new Leadership();
@@ -217,7 +218,7 @@ public final class RaftLog implements ReplicatedLog {
     private RaftLog(LogOptions options, StateMachine stateMachine, CompletableFuture<?> precondition)
             throws IOException {
         this.options = options;
-        this.stateMachine = stateMachine;
+        checkpoints = new CheckpointProposer(options, stateMachine);
         directory = openDirectory(options);
         timerThread = createExecutor(options.groupName() + "-timer");
         senderThread = createExecutor(options.groupName() + "-sender");
@@ -271,7 +272,7 @@ public final class RaftLog implements ReplicatedLog {
                 .setStateMachine(adapter)
                 .build();
         peers = new PeerClient(options);
-        replica = new LocalReplica(server, options, directory, snapshots, peers, this::isReady);
+        replica = new LocalReplica(server, options, directory, snapshots, peers, this::isReady, checkpoints);
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
 
@@ -339,10 +340,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
-        return stateMachine.isMigrationPending()
-                ? CompletableFuture.failedFuture(
-                        new LogUnavailableException("Log " + options.groupName() + " has not caught up yet"))
-                : proposeEntry(entry);
+        return checkpoints.appendAfterCheckpoint(ready, () -> proposeEntry(entry));
     }
 
     @Override
@@ -496,7 +494,7 @@ public final class RaftLog implements ReplicatedLog {
             }
             new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
             directory.markInitialized();
-            commitCheckpoint();
+            checkpoints.commitCheckpoint(replica, peers, this::proposeEntry);
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
@@ -505,17 +503,6 @@ public final class RaftLog implements ReplicatedLog {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {
             failLog(e);
-        }
-    }
-
-    /** A replica that cannot migrate fails before it proposes, so the earlier release can still open the log. */
-    private void commitCheckpoint() throws InterruptedException, ExecutionException {
-        while (stateMachine.isMigrationPending()) {
-            if (proposeEntry(stateMachine.prepareCheckpoint())
-                    .handle((_, failure) -> failure != null)
-                    .get()) {
-                Thread.sleep(RETRY_DELAY);
-            }
         }
     }
 

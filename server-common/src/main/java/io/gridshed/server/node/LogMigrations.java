@@ -2,9 +2,11 @@ package io.gridshed.server.node;
 
 import io.gridshed.migration.CenterMigration;
 import io.gridshed.migration.ControlMigration;
+import io.gridshed.migration.ReadingsMigration;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 
 /** The only user of the migration module. Every stored log and backup reaches a state machine through it. */
 public final class LogMigrations {
@@ -19,8 +21,13 @@ public final class LogMigrations {
         return switch (kind) {
             case CENTER -> CenterMigration.wrapStateMachine(live, directory);
             case CONTROL -> ControlMigration.wrapStateMachine(live, directory);
-            case READINGS -> live;
+            case READINGS -> wrapReadings(live, CompletableFuture.completedFuture(null));
         };
+    }
+
+    /** @param controlReady completes when the node's control log is ready */
+    public static StateMachine wrapReadings(StateMachine live, CompletableFuture<?> controlReady) {
+        return new ReadingsMigration(live, controlReady);
     }
 
     /** Loads a snapshot of any release into {@code live}, which no log is driving. */

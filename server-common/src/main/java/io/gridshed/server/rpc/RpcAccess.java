@@ -32,7 +32,6 @@ final class RpcAccess {
                     .putAll("RegionResultsService/ReadPage", Caller.CENTER, Caller.SAME_SITE)
                     .putAll("RegionResultsService/RequestVersion", Caller.CENTER, Caller.SAME_SITE)
                     .put("RegionRoundService/DeriveRound", Caller.SAME_SITE)
-                    .put("RegionRoundService/GetAppliedRound", Caller.SAME_SITE)
                     .put("RelayService/RelayCall", Caller.SAME_SITE)
                     .put("UploadRelayService/RelayEntry", Caller.SAME_SITE)
                     .build();

@@ -1,0 +1,146 @@
+package io.gridshed.migration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.gridshed.core.format.StoredMessages;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ControlEntry;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.RecordedAction;
+import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.replication.MessageFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MigratingStateMachineTest {
+    private static final int NEW_VERSION = RegionStateMachine.FORMAT.currentVersion();
+
+    @TempDir
+    Path directory;
+
+    private Replica replica;
+
+    @BeforeEach
+    void applyOldEntry() {
+        replica = new Replica();
+        replica.applyAction(1, 4, "old");
+    }
+
+    @Test
+    void includesAnOldEntryBeforeTheCheckpointAndSkipsOneAfterIt() {
+        byte[] checkpoint = replica.migrating.prepareCheckpoint();
+        replica.applyAction(2, 4, "after-preparation");
+        replica.migrating.applyEntry(3, checkpoint);
+        replica.applyAction(4, 4, "after-checkpoint");
+        replica.applyAction(5, NEW_VERSION, "new");
+        replica.migrating.applyEntry(6, checkpoint);
+
+        assertThat(replica.listRequestIds()).containsExactly("old", "after-preparation", "new");
+        assertThat(replica.migrating.isSnapshotRequired()).isTrue();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void writesSnapshotsOfTheOldVersionUntilTheCheckpoint() throws IOException {
+        byte[] checkpoint = replica.migrating.prepareCheckpoint();
+        Replica follower = replica.installSnapshotOn(new Replica());
+        assertThat(follower.migrating.isMigrationPending()).isTrue();
+
+        follower.applyAction(2, 4, "later");
+        follower.migrating.applyEntry(3, checkpoint);
+
+        assertThat(follower.listRequestIds()).containsExactly("old", "later");
+    }
+
+    @Test
+    void discardsTheOldStateOfAFollowerThatInstallsANewSnapshot() throws IOException {
+        var follower = new Replica();
+        follower.applyAction(1, 4, "old");
+        replica.migrating.applyEntry(2, replica.migrating.prepareCheckpoint());
+        replica.applyAction(3, NEW_VERSION, "new");
+
+        replica.installSnapshotOn(follower).applyAction(4, 4, "after-checkpoint");
+        follower.applyAction(5, NEW_VERSION, "newest");
+
+        assertThat(follower.listRequestIds()).containsExactly("old", "new", "newest");
+    }
+
+    @Test
+    void namesTheFailedStepAndKeepsTheOldState() throws IOException {
+        Path obstacle = Files.createFile(directory.resolve("migration"));
+
+        assertThatIllegalStateException()
+                .isThrownBy(replica.migrating::prepareCheckpoint)
+                .withMessageContaining("step=WriteSnapshot");
+        assertThat(replica.migrating.isMigrationPending()).isTrue();
+        assertThat(replica.listRequestIds()).isEmpty();
+
+        Files.delete(obstacle);
+        replica.migrating.applyEntry(2, replica.migrating.prepareCheckpoint());
+        assertThat(replica.listRequestIds()).containsExactly("old");
+    }
+
+    @Test
+    void stopsAtTheCheckpointOfALaterRelease() {
+        assertThatIllegalStateException()
+                .isThrownBy(() -> replica.migrating.applyEntry(2, Checkpoints.createEntry(NEW_VERSION + 1)))
+                .withMessageContaining("Install the newer release");
+    }
+
+    private final class Replica implements StateMachine {
+        private static final String FILE_NAME = "region-state.pb";
+
+        private final RegionStateMachine state = new RegionStateMachine();
+        private final StateMachine migrating = ControlMigration.wrapStateMachine(this, directory);
+
+        void applyAction(long index, int formatVersion, String requestId) {
+            var action = LocalAction.newBuilder()
+                    .setRequestId(requestId)
+                    .setRecordedAction(RecordedAction.newBuilder().setName("note"));
+            migrating.applyEntry(
+                    index,
+                    RegionStateMachine.createEntry(1)
+                            .setFormatVersion(formatVersion)
+                            .setLocalAction(action)
+                            .build()
+                            .toByteArray());
+        }
+
+        Replica installSnapshotOn(Replica follower) throws IOException {
+            Path snapshot = Files.createTempDirectory(directory, "snapshot");
+            migrating.captureSnapshot().writeTo(snapshot);
+            follower.migrating.restoreSnapshot(snapshot);
+            return follower;
+        }
+
+        List<String> listRequestIds() {
+            return state.getAuditRecords(0, 10).stream()
+                    .map(record -> record.getAction().getRequestId())
+                    .toList();
+        }
+
+        @Override
+        public byte[] applyEntry(long index, byte[] entry) {
+            return state.applyEntry(index, StoredMessages.parseMessage(ControlEntry.parser(), entry, "The entry"))
+                    .toByteArray();
+        }
+
+        @Override
+        public Snapshot captureSnapshot() {
+            var parts = state.captureSnapshot();
+            return snapshot -> MessageFiles.writeMessages(snapshot.resolve(FILE_NAME), parts);
+        }
+
+        @Override
+        public void restoreSnapshot(Path snapshot) throws IOException {
+            MessageFiles.readMessages(snapshot.resolve(FILE_NAME), SnapshotPart.parser(), state::restoreSnapshot);
+        }
+    }
+}
