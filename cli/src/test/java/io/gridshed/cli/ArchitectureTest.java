@@ -3,12 +3,17 @@ package io.gridshed.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
 import java.net.DatagramSocket;
 import java.net.Socket;
@@ -77,6 +82,51 @@ class ArchitectureTest {
                 .should()
                 .haveRawType(GatewayCore.class)
                 .check(CLASSES.that(JavaClass.Predicates.resideInAPackage("io.gridshed.gateway..")));
+    }
+
+    @Test
+    void onlyLogMigrationsUsesTheMigrationModule() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(toPackages("migration"))
+                .and()
+                .doNotBelongToAnyOf(LogMigrations.class)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(toPackages("migration"))
+                .check(CLASSES);
+    }
+
+    @Test
+    void releasedStateMachinesUseNoLiveClass() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.gridshed.migration.v4..")
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("io.gridshed..")
+                        .and(JavaClass.Predicates.resideOutsideOfPackage("io.gridshed.migration.v4..")))
+                .check(CLASSES);
+    }
+
+    /** A second read in one method, or a read without the check, would be a version gate. */
+    @Test
+    void liveStateMachinesReadAFormatVersionOnlyToCheckIt() {
+        List<JavaCodeUnit> readers = CLASSES.stream()
+                .filter(type -> !type.getPackageName().endsWith(".proto")
+                        && !type.getPackageName().startsWith("io.gridshed.migration"))
+                .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+                .filter(access -> access.getTarget()
+                        .getFullName()
+                        .matches("io.gridshed.core.(center|region).proto.*getFormatVersion.*"))
+                .map(JavaAccess::getOrigin)
+                .toList();
+
+        assertThat(readers)
+                .isNotEmpty()
+                .doesNotHaveDuplicates()
+                .allMatch(reader -> reader.getMethodCallsFromSelf().stream()
+                        .anyMatch(call -> call.getTargetOwner().isEquivalentTo(StoredFormat.class)
+                                && call.getName().equals("checkVersion")));
     }
 
     @Test

@@ -29,7 +29,8 @@ class SpinModelTest {
             "release_token.pml",
             "restart.pml",
             "restart_five_voters.pml",
-            "selection.pml");
+            "selection.pml",
+            "upgrade.pml");
 
     private static final Path MODEL_DIRECTORY = Path.of("..", "model").toAbsolutePath();
     private static final Pattern BUG_DECLARATION = Pattern.compile("#ifdef (BUG_\\w+)(?: /\\* (\\w+) \\*/)?");

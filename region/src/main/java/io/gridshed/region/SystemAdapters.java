@@ -12,22 +12,14 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.rpc.RpcServer;
 import io.grpc.BindableService;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** The files and sockets of a real node. */
 record SystemAdapters(StartupListener listener) implements RegionAdapters {
-    private static final Duration MAX_READINGS_START_DELAY = Duration.ofSeconds(15);
 
     @Override
     public ReadingsStorage openReadingsStorage(NodeContext context, ReplicatedLog controlLog) throws IOException {
-        // Verifying and replaying the readings takes disk and CPU time that would delay a waiting cancel.
-        return ReadingsStorage.openStorage(
-                context,
-                controlLog
-                        .awaitReady()
-                        .completeOnTimeout(null, MAX_READINGS_START_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+        return ReadingsStorage.openStorage(context, controlLog.awaitReady());
     }
 
     @Override

@@ -106,25 +106,6 @@ public final class AuditService {
         writer.close();
     }
 
-    /** Returns who sent {@code requestId} to the center. Its decision does not say that before format version 4. */
-    String findPrincipal(String requestId) {
-        Stream<AuditRecord> records = Stream.iterate(0, index -> index + READ_BATCH_SIZE)
-                .map(index -> replica.readState(state -> readRecords(state.getAuditLog(), index)))
-                .takeWhile(batch -> !batch.isEmpty())
-                .flatMap(List::stream);
-        return ScanThrottle.filterStream(
-                        records,
-                        record -> record.getRequestId().equals(requestId)
-                                && record.getSite().equals(CenterState.CENTER_SITE))
-                .map(AuditRecord::getPrincipal)
-                .findFirst()
-                .orElse("");
-    }
-
-    private static List<AuditRecord> readRecords(AuditLog log, int startIndex) {
-        return log.listRecords(Math.min(startIndex, log.countRecordsUpTo(Long.MAX_VALUE)), READ_BATCH_SIZE);
-    }
-
     private Stream<AuditEntry> streamEntries(long cursor, boolean isNewestFirst, SearchText search, Role role) {
         Stream<RecordWithSubjects> records = Stream.iterate(
                         replica.readCurrentState(state -> readBatch(state, cursor, isNewestFirst, role)),

@@ -99,14 +99,8 @@ public final class RequestRunner {
     }
 
     /** The center's own keys belong to no principal. */
-    private boolean belongsToCaller(Decision decision, Caller caller) {
-        if (caller.tokenId().isEmpty()) {
-            return true;
-        }
-        String principal = decision.getPrincipal().isEmpty()
-                ? new AuditService(replica).findPrincipal(decision.getRequestId())
-                : decision.getPrincipal();
-        return principal.equals(caller.principal());
+    private static boolean belongsToCaller(Decision decision, Caller caller) {
+        return caller.tokenId().isEmpty() || decision.getPrincipal().equals(caller.principal());
     }
 
     /** Records an action that changes no state in the audit log, under a key of its own. */

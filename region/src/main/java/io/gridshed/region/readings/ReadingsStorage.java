@@ -9,10 +9,13 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
 import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -21,11 +24,13 @@ import java.util.function.Function;
  * @param startLog starts the readings log on the state machine that writes to {@code store}
  */
 public record ReadingsStorage(ReadingStore store, Function<StateMachine, ReplicatedLog> startLog) {
+    private static final Duration MAX_START_DELAY = Duration.ofSeconds(15);
+
     /**
-     * Opens the segment store, whose log starts in the background once {@code precondition} is complete. Start the control
+     * Opens the segment store, whose log starts in the background once {@code controlReady} completes or is overdue. Start the control
      * log first: its directory lock keeps a second process of this node from clearing the store.
      */
-    public static ReadingsStorage openStorage(NodeContext context, CompletableFuture<?> precondition)
+    public static ReadingsStorage openStorage(NodeContext context, CompletableFuture<?> controlReady)
             throws IOException {
         LogOptions options = context.getLogOptions(LogKind.READINGS);
         var store = new SegmentStore(
@@ -36,7 +41,11 @@ public record ReadingsStorage(ReadingStore store, Function<StateMachine, Replica
         context.metrics().gauge("gridshed.readings.store.bytes", store, SegmentStore::getDiskBytes);
         context.metrics().gauge("gridshed.readings.store.segments", store, SegmentStore::getSegmentCount);
         return new ReadingsStorage(store, stateMachine -> {
-            ReplicatedLog log = RaftLog.startLogAfter(precondition, options, stateMachine);
+            // Verifying and replaying the readings takes disk and CPU time that would delay a waiting cancel.
+            var precondition =
+                    controlReady.copy().completeOnTimeout(null, MAX_START_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+            ReplicatedLog log = RaftLog.startLogAfter(
+                    precondition, options, LogMigrations.wrapReadings(stateMachine, controlReady));
             var _ = log.awaitReady().thenRun(store::lowerFlushPriority);
             return log;
         });
