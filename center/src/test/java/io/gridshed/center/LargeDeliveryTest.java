@@ -139,7 +139,7 @@ class LargeDeliveryTest {
                         .isEqualTo(DEVICE_IDS.size()));
         // The center invents a record with its own time for a device that the source does not report.
         assertThat(IntStream.range(0, DEVICE_IDS.size())
-                        .mapToLong(cluster.south.state.getRegistry()::getLastAdoptionMillis))
+                        .mapToLong(cluster.south.state.getRegistry()::getOwnershipStartMillis))
                 .containsOnly(cluster.north.state.getRegistry().getOwnershipEndMillis(0));
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.center;
 
 import static io.gridshed.server.rpc.RpcResponses.sendResponse;
 
+import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -77,8 +78,11 @@ final class StateMachineRegion extends RegionControlServiceGrpc.RegionControlSer
 
     private synchronized ControlResult applyChange(RegistryChange change) {
         ControlResult result = applyEntry(entry -> entry.setRegistryChange(change));
+        var ends = new OwnershipEnds(state, change);
+        ends.planEntry(devices -> devices, System::currentTimeMillis, 300)
+                .ifPresent(close -> applyEntry(entry -> entry.setCloseOwnership(close)));
         changeListener.run();
-        return result;
+        return ends.addTransferRecords(result);
     }
 
     private synchronized ControlResult applyEntry(Consumer<ControlEntry.Builder> setContent) {

@@ -5,6 +5,7 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.center.ResultVersionChainsV4;
 import io.gridshed.migration.v4.proto.CenterLogV4;
@@ -19,22 +20,26 @@ import java.util.List;
 public final class CenterMigration implements ReleasedStateMachine {
     private static final String FILE_NAME = "center.pb";
 
+    private final ReadingGrid grid;
     private CenterStateV4 state = new CenterStateV4(new ResultVersionChainsV4());
 
-    CenterMigration() {}
-
-    /** Returns {@code live} with the ability to start from an earlier release's log. */
-    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory) {
-        return new MigratingStateMachine(live, CenterMigration::new, FILE_NAME, nodeDirectory);
+    CenterMigration(ReadingGrid grid) {
+        this.grid = grid;
     }
 
-    private static List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps() {
+    /** Returns {@code live} with the ability to start from an earlier release's log. */
+    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory, ReadingGrid grid) {
+        return new MigratingStateMachine(live, () -> new CenterMigration(grid), FILE_NAME, nodeDirectory);
+    }
+
+    private List<MigrationStep<CenterStateV4, SnapshotRecord>> listSteps() {
         List<MigrationStep<CenterStateV4, SnapshotRecord>> steps = new ArrayList<>();
         steps.add(new DeviceColumnStep<>(
                 SnapshotRecord::getDevicePage,
                 page -> SnapshotRecord.newBuilder().setDevicePage(page).build()));
         steps.add(new OpenAdrEventStep());
         steps.add(new DecisionPrincipalStep());
+        steps.add(new CenterOwnershipStep(grid));
         return steps;
     }
 

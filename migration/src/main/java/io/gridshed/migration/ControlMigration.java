@@ -2,6 +2,7 @@ package io.gridshed.migration;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.proto.ControlLogV4;
@@ -22,20 +23,24 @@ public final class ControlMigration implements ReleasedStateMachine {
     private static final String FILE_NAME = "region-state.pb";
 
     private final RegionStateMachineV4 state = new RegionStateMachineV4();
+    private final ReadingGrid grid;
 
-    ControlMigration(Path nodeDirectory) {
+    ControlMigration(Path nodeDirectory, ReadingGrid grid) {
+        this.grid = grid;
         state.setListedRoundSource((logIndex, compact) -> readListedRound(nodeDirectory, logIndex, compact));
     }
 
     /** Returns {@code live} with the ability to start from an earlier release's log. */
-    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory) {
-        return new MigratingStateMachine(live, () -> new ControlMigration(nodeDirectory), FILE_NAME, nodeDirectory);
+    public static StateMachine wrapStateMachine(StateMachine live, Path nodeDirectory, ReadingGrid grid) {
+        return new MigratingStateMachine(
+                live, () -> new ControlMigration(nodeDirectory, grid), FILE_NAME, nodeDirectory);
     }
 
-    private static List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps() {
+    private List<MigrationStep<RegionStateMachineV4, SnapshotPart>> listSteps() {
         List<MigrationStep<RegionStateMachineV4, SnapshotPart>> steps = new ArrayList<>();
         steps.add(new DeviceColumnStep<>(part -> part, page -> page));
         steps.add(new ReplacedOptOutStep());
+        steps.add(new CellOwnershipStep(grid));
         return steps;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.gridshed.core.format.StoredMessages;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.LocalAction;
@@ -98,7 +99,7 @@ class MigratingStateMachineTest {
         private static final String FILE_NAME = "region-state.pb";
 
         private final RegionStateMachine state = new RegionStateMachine();
-        private final StateMachine migrating = ControlMigration.wrapStateMachine(this, directory);
+        private final StateMachine migrating = ControlMigration.wrapStateMachine(this, directory, new ReadingGrid(60));
 
         void applyAction(long index, int formatVersion, String requestId) {
             var action = LocalAction.newBuilder()

@@ -2,6 +2,7 @@ package io.gridshed.migration;
 
 import com.google.protobuf.TextFormat;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.migration.v4.center.CenterStateV4;
 import io.gridshed.migration.v4.proto.CenterLogV4.CenterEntry;
@@ -14,7 +15,7 @@ final class ReleasedCenter {
     long nowMillis = 1_800_000_000_000L;
     int formatVersion = 4;
 
-    private final CenterMigration migration = new CenterMigration();
+    private final CenterMigration migration = new CenterMigration(new ReadingGrid(60));
 
     /** Passes each center snapshot of the releases' simulations to {@code check}. */
     static void forEachRecordedState(Consumer<ReleasedCenter> check) throws IOException {

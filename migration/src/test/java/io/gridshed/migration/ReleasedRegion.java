@@ -3,6 +3,7 @@ package io.gridshed.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.migration.v4.proto.ControlLogV4.ControlEntry;
 import io.gridshed.migration.v4.proto.RegionModelV4.ControlResult;
@@ -17,7 +18,7 @@ final class ReleasedRegion {
     long nowMillis = 1_800_000_000_000L;
     int formatVersion = 4;
 
-    private final ControlMigration migration = new ControlMigration(Path.of("target"));
+    private final ControlMigration migration = new ControlMigration(Path.of("target"), new ReadingGrid(60));
 
     private ReleasedRegion() {}
 

@@ -72,8 +72,7 @@ public final class CenterReadings {
                 .addQueryParameter("dry_run", "If true, check the file and change nothing.")
                 .addQueryParameter("file_name", "The name that errors and the audit log use.")
                 .addQueryParameter("time_zone", "The time zone of times without a UTC offset.")
-                .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, for dates that end with the year.")
-                .addQueryParameter("region", "The region that owned the devices, if they have moved since.");
+                .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, for dates that end with the year.");
     }
 
     /** @param reason null for an import */
@@ -88,18 +87,19 @@ public final class CenterReadings {
             Caller caller = Caller.fromRequest(request);
             ReadingFileParser.Options options = createOptions(request, reason != null);
             Map<String, Long> readingCounts;
+            ReadingFileParser parser;
             var body = new HashingInputStream(Hashing.sha256(), request.openBody());
             try (CsvReader reader = CsvReader.openReader(body, fileName, ReadingColumns.NAMES)) {
-                readingCounts = new ReadingFileParser(reader, options, context.openStagingStream(batches)).parseRows();
+                parser = new ReadingFileParser(reader, options, context.openStagingStream(batches));
+                readingCounts = parser.parseRows();
             }
             var delivery = new ReadingFileDelivery(
                     batches,
                     readingCounts,
+                    parser.getUnownedCount(),
+                    parser.listUnownedProblems(),
                     batch -> {
-                        ReadingFileBatch.Builder complete = batch.toBuilder()
-                                .setFileName(fileName)
-                                .setIsRegionNamed(
-                                        request.findQueryParameter("region").isPresent());
+                        ReadingFileBatch.Builder complete = batch.toBuilder().setFileName(fileName);
                         if (reason != null) {
                             complete.setCorrection(createCorrection(batch, caller, reason));
                         }
@@ -115,12 +115,12 @@ public final class CenterReadings {
             // The arguments identify the request, so they omit the regions, which a move changes before a repetition.
             List<Object> arguments = new ArrayList<>(List.of(
                     fileName,
-                    readingCounts.values().stream().mapToLong(Long::longValue).sum()));
+                    readingCounts.values().stream().mapToLong(Long::longValue).sum() + parser.getUnownedCount()));
             if (reason != null) {
                 arguments.add(reason);
             }
             arguments.add(body.hash().toString());
-            for (String name : List.of("time_zone", "date_format", "region")) {
+            for (String name : List.of("time_zone", "date_format")) {
                 request.findQueryParameter(name).ifPresent(value -> arguments.add(name + "=" + value));
             }
             audit.recordRequest(caller, reason == null ? "import_readings" : "correct_readings", arguments);
@@ -131,8 +131,7 @@ public final class CenterReadings {
     }
 
     private ReadingFileParser.Options createOptions(Request request, boolean isCorrection) {
-        Optional<String> namedRegion = request.findQueryParameter("region")
-                .map(region -> context.config().getRegion(region).name());
+
         DeviceDirectory directory = currentDirectory.get();
         return new ReadingFileParser.Options(
                 new ReadingGrid(context.config().readingIntervalS()),
@@ -147,7 +146,7 @@ public final class CenterReadings {
                     int index = directory.findDeviceIndex(deviceId);
                     return index == DeviceIdTable.NOT_FOUND
                             ? Optional.empty()
-                            : Optional.of(namedRegion.orElse(directory.getRegion(index)));
+                            : Optional.of(directory.getOwnershipPeriods(index));
                 });
     }
 

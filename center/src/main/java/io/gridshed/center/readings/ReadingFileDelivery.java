@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the batches of one parsed file to the regions, in file order: once to be checked, then to be stored. */
@@ -31,6 +32,8 @@ final class ReadingFileDelivery {
 
     private final SeekableByteChannel batches;
     private final Map<String, Long> readingCountByRegion;
+    private final long unownedCount;
+    private final List<String> unownedProblems;
     private final UnaryOperator<ReadingFileBatch> batchCompleter;
     private final Function<String, SiteCaller> regionClients;
     private final OutputStream reportOutput;
@@ -41,11 +44,15 @@ final class ReadingFileDelivery {
     ReadingFileDelivery(
             SeekableByteChannel batches,
             Map<String, Long> readingCountByRegion,
+            long unownedCount,
+            List<String> unownedProblems,
             UnaryOperator<ReadingFileBatch> batchCompleter,
             Function<String, SiteCaller> regionClients,
             OutputStream reportOutput) {
         this.batches = batches;
         this.readingCountByRegion = readingCountByRegion;
+        this.unownedCount = unownedCount;
+        this.unownedProblems = unownedProblems;
         this.batchCompleter = batchCompleter;
         this.regionClients = regionClients;
         this.reportOutput = reportOutput;
@@ -90,13 +97,16 @@ final class ReadingFileDelivery {
         new ReadingFileReport(
                         outcome,
                         detail,
-                        readingCount,
+                        readingCount + unownedCount,
                         storedCount,
                         totals.getCountedCount(),
                         totals.getRepeatedCount(),
                         totals.getConflictCount(),
                         totals.getImpossibleCount(),
-                        List.copyOf(totals.getProblemsList()),
+                        unownedCount,
+                        Stream.concat(unownedProblems.stream(), totals.getProblemsList().stream())
+                                .limit(ReadingFileReport.MAX_PROBLEM_COUNT)
+                                .toList(),
                         readingCountByRegion)
                 .writeLine(reportOutput);
     }

@@ -5,7 +5,10 @@ import static com.google.common.base.Verify.verify;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.readings.ReadingColumns;
+import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.readings.EnergySplit;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
@@ -13,8 +16,11 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -41,18 +47,24 @@ final class ReadingFileParser {
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
     private final Map<String, Long> readingCountByRegion = new TreeMap<>();
     private final Map<ReadingKey, Long> correctionLines = new HashMap<>();
+    private final List<String> unownedProblems = new ArrayList<>();
     private String runRegion = "";
+
+    /** The run's device has another owner, or none, from this time on. */
+    private long runOwnerEndMillis;
+
+    private long unownedCount;
     private int runRowCount;
     private long runPartition;
     private long runEndInterval;
 
-    /** @param regionFinder maps a device identifier to the region that receives its rows, if it is enrolled */
+    /** @param periodFinder maps a device identifier to its ownership periods, if it is enrolled */
     record Options(
             ReadingGrid grid,
             @Nullable ZoneId timeZone,
             @Nullable DateFormat dateFormat,
             boolean isCorrection,
-            Function<String, Optional<String>> regionFinder) {}
+            Function<String, Optional<OwnershipPeriods>> periodFinder) {}
 
     private record ReadingKey(String deviceId, long startMillis) {}
 
@@ -80,13 +92,23 @@ final class ReadingFileParser {
             }
         }
         finishRun();
-        if (readingCountByRegion.isEmpty()) {
+        if (readingCountByRegion.isEmpty() && unownedCount == 0) {
             throw reader.createError("no reading follows the header");
         }
         for (PartialBatch partial : partialBatches.values()) {
             partial.batch.build().writeDelimitedTo(output);
         }
         return readingCountByRegion;
+    }
+
+    /** Returns the number of rows that are in no batch, because no one region owns all of their intervals. */
+    long getUnownedCount() {
+        return unownedCount;
+    }
+
+    /** Describes the first of those rows. */
+    List<String> listUnownedProblems() {
+        return List.copyOf(unownedProblems);
     }
 
     private void parseRow() throws IOException {
@@ -97,9 +119,10 @@ final class ReadingFileParser {
         int wattHours = columns.getWattHours();
         if (!canExtendRun(deviceId, firstInterval, readingCount)) {
             finishRun();
-            runRegion = options.regionFinder()
-                    .apply(deviceId)
-                    .orElseThrow(() -> columns.getDeviceIdColumn().createError("is not enrolled"));
+            if (!selectOwner(
+                    deviceId, grid.getStartMillis(firstInterval), grid.getStartMillis(firstInterval + readingCount))) {
+                return;
+            }
             runPartition = grid.getPartition(firstInterval);
             run.setDeviceId(deviceId).setFirstLine(reader.getLineNumber()).setReadingsPerRow(readingCount);
         }
@@ -118,8 +141,36 @@ final class ReadingFileParser {
         runEndInterval = firstInterval + readingCount;
     }
 
+    /** Sets the region of the run that a row starts, and returns false if the row has no single owner. */
+    private boolean selectOwner(String deviceId, long startMillis, long endMillis) {
+        OwnershipPeriods periods = options.periodFinder()
+                .apply(deviceId)
+                .orElseThrow(() -> columns.getDeviceIdColumn().createError("is not enrolled"));
+        Optional<String> owner = periods.findOwner(startMillis);
+        runOwnerEndMillis = periods.getNextChangeMillis(startMillis);
+        if (owner.isPresent() && endMillis <= runOwnerEndMillis) {
+            runRegion = owner.get();
+            return true;
+        }
+        InvalidInputException problem = reader.createError(
+                owner.isPresent()
+                        ? "device_id=%s left region=%s at %s, within the row; split the row there"
+                                .formatted(deviceId, owner.get(), Instant.ofEpochMilli(runOwnerEndMillis))
+                        : "device_id=%s was removed, and has no region from %s on"
+                                .formatted(deviceId, Instant.ofEpochMilli(periods.getEndMillis())));
+        if (options.isCorrection()) {
+            throw problem;
+        }
+        if (unownedCount++ < ReadingFileReport.MAX_PROBLEM_COUNT) {
+            unownedProblems.add(String.valueOf(problem.getMessage()));
+        }
+        return false;
+    }
+
     private boolean canExtendRun(String deviceId, long firstInterval, int readingCount) {
-        return deviceId.equals(run.getDeviceId())
+        return runRowCount > 0
+                && deviceId.equals(run.getDeviceId())
+                && options.grid().getStartMillis(firstInterval + readingCount) <= runOwnerEndMillis
                 && reader.getLineNumber() == run.getFirstLine() + runRowCount
                 && readingCount == run.getReadingsPerRow()
                 && firstInterval == runEndInterval

@@ -13,6 +13,7 @@ import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
@@ -20,6 +21,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -130,7 +132,13 @@ public final class DeviceService {
                         .getReleaseDevicesBuilder()
                         .addAllDeviceIds(deviceIds)
                         .setDestinationRegion(destination));
-        return runner.awaitDelivery(decision, settings.exemptionTimeout());
+        OperationResponse response = runner.awaitDelivery(decision, settings.exemptionTimeout());
+        long effectiveMillis = replica.readState(state -> state.findDecision(decision.getRequestId()))
+                .orElse(decision)
+                .getEffectiveMillis();
+        return response.outcome() == Outcome.ACKNOWLEDGED && effectiveMillis > 0
+                ? response.withEffectiveAt(Instant.ofEpochMilli(effectiveMillis))
+                : response;
     }
 
     static int getDeviceIndex(DeviceDirectory directory, String deviceId) {

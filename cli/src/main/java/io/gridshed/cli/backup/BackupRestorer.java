@@ -179,7 +179,7 @@ final class BackupRestorer {
     private long loadArchive(Path archive, LogKind kind, StateMachine stateMachine) throws IOException {
         Path directory = Files.createTempDirectory(stagingDirectory, "snapshot");
         long lastIndex = extractArchive(archive, directory);
-        LogMigrations.restoreSnapshot(kind, stateMachine, directory, stagingDirectory);
+        LogMigrations.restoreSnapshot(kind, stateMachine, directory, stagingDirectory, config.readingIntervalS());
         return lastIndex;
     }
 

@@ -46,6 +46,7 @@ public abstract class ChangeCommand extends OperatorCommand {
                     .addField("End", event == null ? null : event.end())
                     .addField("Hard end", event == null ? null : event.hardEnd())
                     .addField("Exemption", response.exemptionId())
+                    .addField("Effective at", response.effectiveAt())
                     .addField("In effect in", response.effectiveRegions())
                     .addField("PENDING in", response.pendingRegions())
                     .addField("REFUSED in", response.refusedRegions())

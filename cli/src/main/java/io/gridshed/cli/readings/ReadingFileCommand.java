@@ -33,12 +33,6 @@ abstract class ReadingFileCommand extends OperatorCommand {
     @Mixin
     private DateFormatOption dateFormat = new DateFormatOption();
 
-    @Option(
-            names = "--owner-region",
-            paramLabel = "REGION",
-            description = "The region that owned the devices at the time, if they have moved since.")
-    private @Nullable String region;
-
     @Option(names = "--dry-run", description = "Check the file and change nothing.")
     private boolean isDryRun;
 
@@ -53,8 +47,7 @@ abstract class ReadingFileCommand extends OperatorCommand {
         getErr().println("Checking " + path);
         var readingsClient = new ReadingsClient(client, progress -> getErr().println(describeProgress(progress)));
         ReadingFileReport report = sendFile(
-                readingsClient,
-                new ReadingsClient.Upload(path, timeZone, dateFormat.getDateFormat(), region, isDryRun));
+                readingsClient, new ReadingsClient.Upload(path, timeZone, dateFormat.getDateFormat(), isDryRun));
         printResult(report, out -> printReport(report, out));
         if (report.outcome() != Outcome.ACKNOWLEDGED) {
             return ExitStatus.PENDING;

@@ -88,14 +88,14 @@ class ReleasedHistoryTest {
         if (history.toString().endsWith("center")) {
             var center = new CenterStateMachine(new ResultVersionChains());
             return new Replica(
-                    LogMigrations.wrapStateMachine(LogKind.CENTER, center, directory),
+                    LogMigrations.wrapStateMachine(LogKind.CENTER, center, directory, 60),
                     () -> center.readState(CenterState::captureSnapshot)
                             .flatMap(SnapshotDigest::normalizeMessage)
                             .toList());
         }
         var region = new RegionStateMachine();
         return new Replica(
-                LogMigrations.wrapStateMachine(LogKind.CONTROL, new ControlStateMachine(region), directory),
+                LogMigrations.wrapStateMachine(LogKind.CONTROL, new ControlStateMachine(region), directory, 60),
                 () -> region.captureSnapshot()
                         .flatMap(SnapshotDigest::normalizeMessage)
                         .toList());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.gridshed.client.http.Problem;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.http.StatusCodeProvider;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param event the event as this request left it
  * @param refusedRegions regions that were cut off, and therefore take no part in the event
  * @param stoppedEventState present if the event that this request created or amended has since ended or been cancelled
+ * @param effectiveAt of an acknowledged move: from this time on, the destination owns the readings of all its devices, and can select them
  */
 public record OperationResponse(
         Outcome outcome,
@@ -28,7 +30,8 @@ public record OperationResponse(
         List<String> effectiveRegions,
         List<String> pendingRegions,
         List<String> refusedRegions,
-        @Nullable EventState stoppedEventState)
+        @Nullable EventState stoppedEventState,
+        @Nullable Instant effectiveAt)
         implements StatusCodeProvider {
 
     public OperationResponse(
@@ -40,7 +43,17 @@ public record OperationResponse(
             List<String> effectiveRegions,
             List<String> pendingRegions,
             List<String> refusedRegions) {
-        this(outcome, requestId, detail, event, exemptionId, effectiveRegions, pendingRegions, refusedRegions, null);
+        this(
+                outcome,
+                requestId,
+                detail,
+                event,
+                exemptionId,
+                effectiveRegions,
+                pendingRegions,
+                refusedRegions,
+                null,
+                null);
     }
 
     /** Returns this response with the warning that its event is now in {@code state}, in which it no longer runs. */
@@ -56,7 +69,22 @@ public record OperationResponse(
                 effectiveRegions,
                 pendingRegions,
                 refusedRegions,
-                state);
+                state,
+                effectiveAt);
+    }
+
+    public OperationResponse withEffectiveAt(Instant time) {
+        return new OperationResponse(
+                outcome,
+                requestId,
+                detail,
+                event,
+                exemptionId,
+                effectiveRegions,
+                pendingRegions,
+                refusedRegions,
+                stoppedEventState,
+                time);
     }
 
     /** Returns a response for a request that took no known effect. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedCount the rows that equal the stored readings
  * @param conflictCount the rows that do not count, because their interval already has another value
  * @param impossibleCount the rows that do not count, because they are outside their device's meter range
- * @param problems the line and cause of up to 20 conflicting or impossible rows
+ * @param unownedCount the rows that do not count, because they span a move or follow a removal
+ * @param problems the line and cause of up to 20 rows that do not count
  */
 public record ReadingFileReport(
         @Nullable Outcome outcome,
@@ -29,6 +30,7 @@ public record ReadingFileReport(
         long repeatedCount,
         long conflictCount,
         long impossibleCount,
+        long unownedCount,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> problems,
         Map<String, Long> readingCountByRegion)
         implements UploadReport {

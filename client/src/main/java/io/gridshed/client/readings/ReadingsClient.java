@@ -19,15 +19,10 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
      * A readings file and how to read it.
      *
      * @param timeZone of times without a UTC offset; null requires an offset
-     * @param region receives all rows; null selects each device's present region
      * @param isDryRun whether to check the file and change nothing
      */
     public record Upload(
-            Path file,
-            @Nullable ZoneId timeZone,
-            @Nullable DateFormat dateFormat,
-            @Nullable String region,
-            boolean isDryRun) {}
+            Path file, @Nullable ZoneId timeZone, @Nullable DateFormat dateFormat, boolean isDryRun) {}
 
     public ReadingFileReport importReadings(Upload upload) {
         return sendFile(
@@ -48,7 +43,6 @@ public record ReadingsClient(OperatorClient client, Consumer<ReadingFileReport> 
         ApiRequest request = target.withQuery("file_name", upload.file().getFileName())
                 .withQuery("time_zone", upload.timeZone())
                 .withQuery("date_format", upload.dateFormat())
-                .withQuery("region", upload.region())
                 .withQuery("dry_run", upload.isDryRun())
                 .withFile(MediaTypes.CSV, upload.file());
         return client.sendUpload(request, ReadingFileReport.class, progressListener);

@@ -14,6 +14,7 @@ import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.EventSteps;
@@ -45,6 +46,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Adds to a center that was restored from a backup what the cells know of later changes.
@@ -56,10 +58,8 @@ final class CenterRecovery {
     static final String PRINCIPAL = "restore";
 
     private final CenterState center;
-    private final Enrollment enrollment;
+    private final DeviceRecovery deviceRecovery;
     private final long nowMillis;
-    /** The registries of all regions, or none if a cell is lost or awaits its rebuild. */
-    private final List<DeviceRegistry> completeRegistries = new ArrayList<>();
 
     /** @param parts the snapshot of {@code state} without its device columns and shadows */
     private record Cell(String region, RegionStateMachine state, boolean isAhead, List<SnapshotPart> parts) {
@@ -73,9 +73,9 @@ final class CenterRecovery {
         }
     }
 
-    CenterRecovery(CenterState center, Enrollment enrollment, long nowMillis) {
+    CenterRecovery(CenterState center, DeviceRecovery deviceRecovery, long nowMillis) {
         this.center = center;
-        this.enrollment = enrollment;
+        this.deviceRecovery = deviceRecovery;
         this.nowMillis = nowMillis;
     }
 
@@ -89,9 +89,7 @@ final class CenterRecovery {
         List<Cell> cells = allCells.stream()
                 .filter(cell -> cell.state().isDispatchEnabled())
                 .toList();
-        if (lostRegions.isEmpty() && cells.size() == allCells.size()) {
-            cells.forEach(cell -> completeRegistries.add(cell.state().getRegistry()));
-        }
+
         long backupSequence = center.getOutbox().getLastSequence();
         raiseCounters(states.values());
         List<OutboxItem> appliedItems = new ArrayList<>();
@@ -212,7 +210,7 @@ final class CenterRecovery {
     private void mergeDevices(List<Cell> cells) {
         Map<String, Map<Integer, Ownership>> releasesByRegion = new HashMap<>();
         cells.forEach(cell -> releasesByRegion.put(cell.region(), indexReleases(cell)));
-        cells.stream().filter(Cell::isAhead).forEach(cell -> mergeMoves(cell, cells, releasesByRegion));
+        cells.stream().filter(Cell::isAhead).forEach(this::mergePeriods);
         for (Cell cell : cells.stream().filter(Cell::isAhead).toList()) {
             DeviceRegistry registry = cell.state().getRegistry();
             Map<Integer, Ownership> releases = requireNonNull(releasesByRegion.get(cell.region()));
@@ -226,7 +224,7 @@ final class CenterRecovery {
                 if (epoch == 0) {
                     recoverRedirectedRecord(cell, deviceIndex);
                 } else if (release == null) {
-                    enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
+                    deviceRecovery.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
                 } else {
                     transfersByDestination
                             .computeIfAbsent(release.getDestinationRegion(), _ -> new ArrayList<>())
@@ -239,32 +237,34 @@ final class CenterRecovery {
                 }
             }
             transfersByDestination.forEach(
-                    (destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
+                    (destination, records) -> deviceRecovery.recoverRelease(cell.region(), destination, records));
         }
     }
 
-    /** Recovers the moves into the cell's region, and each device's last move out of it, if a later owner has adopted it. */
-    private void mergeMoves(Cell cell, List<Cell> cells, Map<String, Map<Integer, Ownership>> releasesByRegion) {
-        MoveHistory moves = enrollment.getMoves();
-        cell.parts().stream()
-                .filter(SnapshotPart::hasOwnership)
-                .map(SnapshotPart::getOwnership)
-                .forEach(ownership -> {
-                    String deviceId = cell.state().getRegistry().getDeviceId(ownership.getDeviceIndex());
-                    for (int period = 0; period < ownership.getSourceRegionsCount(); period++) {
-                        String source = ownership.getSourceRegions(period);
-                        if (!source.isEmpty() && !source.equals(cell.region())) {
-                            moves.insertMove(MoveHistory.createMove(
-                                    deviceId, source, ownership.getBoundaryMillis(2 * period), 0));
-                        }
-                    }
-                    TransferRecord release = ownership.getTransferRecord();
-                    if (release.getEpoch() > 0
-                            && isHeldLater(deviceId, release.getEpoch() + 1, cells, releasesByRegion)) {
-                        moves.insertMove(MoveHistory.createMove(
-                                deviceId, cell.region(), release.getTransferMillis(), release.getEpoch() + 1));
-                    }
-                });
+    /** Every copy of a device's periods is a prefix of the longest. */
+    private void mergePeriods(Cell cell) {
+        DeviceRegistry registry = cell.state().getRegistry();
+        for (SnapshotPart part : cell.parts()) {
+            for (int deviceIndex : Bitmaps.decodeBitmap(part.getOwnershipGroup().getDevices())) {
+                OwnershipPeriods periods = registry.getOwnershipPeriods(deviceIndex);
+                int index = center.getDirectory().findDeviceIndex(registry.getDeviceId(deviceIndex));
+                boolean isHeld = registry.isOwned(deviceIndex)
+                        || registry.findTransferRecord(deviceIndex)
+                                .filter(record -> record.getEpoch() > 0)
+                                .isPresent();
+                if (periods.getEndMillis() > 0 && (isHeld || index != DeviceIdTable.NOT_FOUND)) {
+                    deviceRecovery.recoverPeriods(
+                            index == DeviceIdTable.NOT_FOUND
+                                    ? deviceRecovery.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region())
+                                    : index,
+                            periods.withLocalName(cell.region()));
+                }
+            }
+        }
+    }
+
+    private static TransferRecord createTransferRecord(DeviceRecord device) {
+        return TransferRecord.newBuilder().setDevice(device).build();
     }
 
     /** A rebuilt cell's redirect has the only current record of a device that its destination has not adopted yet. */
@@ -276,7 +276,7 @@ final class CenterRecovery {
                 && index != DeviceIdTable.NOT_FOUND
                 && directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED
                 && directory.getRegion(index).equals(cell.region())) {
-            enrollment.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
+            deviceRecovery.recoverDevice(registry.getDeviceRecord(deviceIndex), cell.region());
         }
     }
 
@@ -293,20 +293,25 @@ final class CenterRecovery {
             }
         }
         transfersByDestination.forEach(
-                (destination, records) -> enrollment.recoverRelease(item.getRegion(), destination, records));
+                (destination, records) -> deviceRecovery.recoverRelease(item.getRegion(), destination, records));
     }
 
     /** A device whose later history was lost with another cell returns to the region that the backup names. */
     private void sendMissingDevices(Cell cell) {
         DeviceRegistry registry = cell.state().getRegistry();
         List<TransferRecord> missing = new ArrayList<>();
-        for (int index : center.getDirectory().findOwnedDevices(cell.region())) {
+        RoaringBitmap arriving = center.getDirectory()
+                .findDevices(center.getOutbox()
+                        .streamAdoptedRecords(cell.region())
+                        .map(DeviceRecord::getDeviceId)
+                        .toList());
+        for (int index : RoaringBitmap.andNot(center.getDirectory().findOwnedDevices(cell.region()), arriving)) {
             int deviceIndex = registry.findDeviceIndex(center.getDirectory().getDeviceId(index));
             if (deviceIndex == DeviceIdTable.NOT_FOUND || !registry.isOwned(deviceIndex)) {
                 missing.add(createTransferRecord(center.getDirectory().getRecord(index)));
             }
         }
-        enrollment.recoverRelease(cell.region(), cell.region(), missing);
+        deviceRecovery.recoverRelease(cell.region(), cell.region(), missing);
     }
 
     /**
@@ -320,21 +325,6 @@ final class CenterRecovery {
                 .setRestoreEpoch(adoption.getEpoch())
                 .build());
         center.getOutbox().addItem(region, "", OutboxItem.newBuilder().setAdoption(adoption));
-    }
-
-    /** The next ownership begins where the last one ended. If a lost cell may have owned the device since, it begins now. */
-    private TransferRecord createTransferRecord(DeviceRecord device) {
-        long endMillis = 0;
-        for (DeviceRegistry registry : completeRegistries) {
-            int deviceIndex = registry.findDeviceIndex(device.getDeviceId());
-            if (deviceIndex != DeviceIdTable.NOT_FOUND) {
-                endMillis = Math.max(endMillis, registry.getOwnershipEndMillis(deviceIndex));
-            }
-        }
-        return TransferRecord.newBuilder()
-                .setDevice(device)
-                .setTransferMillis(endMillis == 0 ? nowMillis : Math.min(endMillis, nowMillis))
-                .build();
     }
 
     /** A device that no other site knows goes where the cell redirects it, or else counts as removed. */
@@ -352,10 +342,10 @@ final class CenterRecovery {
                         Collectors.mapping(
                                 deviceIndex -> createTransferRecord(registry.getDeviceRecord(deviceIndex)),
                                 Collectors.toList())))
-                .forEach((destination, records) -> enrollment.recoverRelease(cell.region(), destination, records));
-        enrollment.recoverKeyGenerations(
+                .forEach((destination, records) -> deviceRecovery.recoverRelease(cell.region(), destination, records));
+        deviceRecovery.recoverKeyGenerations(
                 Maps.toMap(deviceIds, deviceId -> registry.getKeyGeneration(registry.findDeviceIndex(deviceId))));
-        enrollment.recoverDepartures(cell.region(), deviceIds);
+        deviceRecovery.recoverDepartures(cell.region(), deviceIds);
     }
 
     private static boolean isHeldLater(

@@ -68,6 +68,9 @@ public final class CenterState {
     private long earliestMillis;
 
     private final RestrictionTable restrictions;
+    private final FormerRegions formerRegions = new FormerRegions(directory, outbox);
+    private final DeviceTransfers transfers;
+    private final DeviceResender resender;
     private final Enrollment enrollment;
 
     public CenterState(ResultVersionChains resultVersions) {
@@ -82,7 +85,9 @@ public final class CenterState {
         coverage = new RestrictionCoverage(directory, store);
         messages = new RegistryMessages(directory, coverage);
         restrictions = new RestrictionTable(directory, cells, outbox, events, coverage);
-        enrollment = new Enrollment(directory, cells, outbox, coverage);
+        transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
+        resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
+        enrollment = new Enrollment(directory, outbox, coverage, transfers, formerRegions);
     }
 
     public EventTable getEvents() {
@@ -177,9 +182,8 @@ public final class CenterState {
         return Streams.concat(
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
                 directory.captureSnapshot(),
-                wrapAll(enrollment.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
-                wrapAll(enrollment.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
-                wrapAll(enrollment.getMoves().listMoves(), SnapshotRecord.Builder::setLastMove),
+                wrapAll(transfers.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
+                wrapAll(formerRegions.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
@@ -204,9 +208,9 @@ public final class CenterState {
             }
             case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());
-            case REMOVED_DEVICE -> enrollment.putRemovedDevice(record.getRemovedDevice());
-            case DEPARTED_DEVICES -> enrollment.putDepartedDevices(record.getDepartedDevices());
-            case LAST_MOVE -> enrollment.getMoves().appendMove(record.getLastMove());
+            case REMOVED_DEVICE -> transfers.putRemovedDevice(record.getRemovedDevice());
+            case DEPARTED_DEVICES -> formerRegions.putDepartedDevices(record.getDepartedDevices());
+
             case CELL -> cells.putCell(record.getCell());
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
@@ -232,7 +236,12 @@ public final class CenterState {
     public void recoverFromCells(
             Map<String, RegionStateMachine> cellStates, Set<String> lostRegions, long nowMillis, String auditDetail) {
         cellStates.keySet().forEach(this::addRegion);
-        new CenterRecovery(this, enrollment, nowMillis).mergeCells(cellStates, lostRegions);
+        new CenterRecovery(
+                        this,
+                        new DeviceRecovery(
+                                directory, outbox, enrollment, transfers, formerRegions, resender, nowMillis),
+                        nowMillis)
+                .mergeCells(cellStates, lostRegions);
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setSequence(nowMillis)
                 .setTimeMillis(nowMillis)
@@ -322,7 +331,7 @@ public final class CenterState {
                                 request.getAddRestriction(), request.getPrincipal(), CENTER_SITE, nowMillis),
                         earliestMillis);
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
-            case RELEASE_DEVICES -> enrollment.releaseDevices(requestId, request.getReleaseDevices());
+            case RELEASE_DEVICES -> transfers.releaseDevices(requestId, request.getReleaseDevices());
             case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
@@ -357,15 +366,10 @@ public final class CenterState {
                     "cell_id=%s already serves region=%s".formatted(cell.getCellId(), region));
         }
         cells.assignCell(cell, /* isRebuild= */ true);
-        cells.putCell(cells.getCell(region).toBuilder()
-                .setRebuildSequence(outbox.getLastSequence())
-                .setRebuildMillis(nowMillis)
-                .build());
+
         outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
         policies.sendAllPolicies(region);
-        enrollment.sendAllDevices(region, nowMillis);
-        // Before the cell serves devices, or it would redirect one that still holds a command of the lost cell.
-        enrollment.sendDepartures(region, nowMillis);
+        resender.sendAllDevices(region, nowMillis);
         restrictions.sendAllRestrictions(region);
         FinishRebuild.Builder finish = FinishRebuild.newBuilder()
                 .putAllListedResultVersions(cell.getListedResultVersionsMap())
@@ -376,7 +380,7 @@ public final class CenterState {
         }
         outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
         new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
-        enrollment.sendAllRedirects(region, requestId);
+        formerRegions.sendAllRedirects(region, requestId);
         events.recordLostCell(region);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
@@ -419,10 +423,10 @@ public final class CenterState {
         if (cells.isCurrentCell(delivery.getRegion(), delivery.getCellId())) {
             cells.confirmLogIndex(delivery.getRegion(), delivery.getLogIndex());
             if (delivery.getIsPartial()) {
-                enrollment.completePartOfReleases(delivery, nowMillis);
+                transfers.completePartOfReleases(delivery, nowMillis);
                 return;
             }
-            enrollment.completeReleases(
+            transfers.completeReleases(
                     outbox.removeItemsUpTo(delivery.getRegion(), delivery.getSequence()),
                     delivery.getTransferRecordsList(),
                     nowMillis);

@@ -11,6 +11,8 @@ import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.device.HomeSizes;
 import io.gridshed.core.device.IntColumn;
+import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.device.OwnershipTable;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
@@ -82,6 +84,15 @@ public final class DeviceDirectory {
 
     public Location getLocation(int index) {
         return locations.get(locationIndexes.getValue(index));
+    }
+
+    public OwnershipPeriods getOwnershipPeriods(int index) {
+        // The writer closes a device's first period before it changes its region, so the region is read first.
+        return table.getOwnershipTable().getPeriods(index, getRegion(index));
+    }
+
+    OwnershipTable getOwnershipTable() {
+        return table.getOwnershipTable();
     }
 
     /** Returns the region in which the device is or will be, or the empty string if it is or will be removed. */
@@ -247,6 +258,8 @@ public final class DeviceDirectory {
     void restorePage(SnapshotPart page) {
         if (page.hasIdPage()) {
             table.restoreIdPage(page.getIdPage());
+        } else if (page.hasOwnershipGroup()) {
+            table.getOwnershipTable().restoreGroup(page.getOwnershipGroup());
         } else {
             table.restoreColumnPage(page.getColumnPage());
         }

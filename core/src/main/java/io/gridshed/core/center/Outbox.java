@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -188,6 +189,24 @@ public final class Outbox {
                 .build());
     }
 
+    void addEnrollment(String region, String requestId, RoaringBitmap devices) {
+        encodeChunks(devices)
+                .forEach(chunk ->
+                        addItem(region, requestId, OutboxItem.newBuilder().setEnrolledDevices(chunk)));
+    }
+
+    static List<ByteString> encodeChunks(RoaringBitmap devices) {
+        List<ByteString> chunks = new ArrayList<>();
+        RoaringBitmap remaining = devices.clone();
+        while (!remaining.isEmpty()) {
+            RoaringBitmap chunk = remaining.limit(Outbox.MAX_DEVICE_COUNT);
+            remaining.andNot(chunk);
+            chunk.runOptimize();
+            chunks.add(Bitmaps.encodeBitmap(chunk));
+        }
+        return chunks;
+    }
+
     void addChange(String region, String requestId, RegistryChange.Builder change) {
         addItem(region, requestId, OutboxItem.newBuilder().setChange(change));
     }
@@ -305,7 +324,7 @@ public final class Outbox {
             // A cell takes these only alone.
             case REDIRECTED_DEVICES, ADOPTION -> MAX_DEVICE_COUNT;
             case CHANGE, CONTENT_NOT_SET ->
-                item.getChange().hasRestoreOwnership()
+                item.getChange().hasRestoreDepartures()
                         ? MAX_DEVICE_COUNT
                         : Math.max(
                                 item.getChange().getReleaseDevices().getDeviceIdsCount(),

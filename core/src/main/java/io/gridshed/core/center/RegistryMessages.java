@@ -144,11 +144,7 @@ public final class RegistryMessages {
         AdoptDevices.Builder adoption = stored.toBuilder();
         for (TransferRecord.Builder record : adoption.getRecordsBuilderList()) {
             int index = directory.findDeviceIndex(record.getDevice().getDeviceId());
-            // Format version 1 stored only the identifier.
-            boolean isReduced = record.getDevice().getAllFields().size() == 1;
-            if (isReduced) {
-                record.setDevice(directory.getRecord(index));
-            }
+
             for (String restrictionId : restrictionIds.get(index)) {
                 record.addRestrictions(summaries.computeIfAbsent(
                         restrictionId,

@@ -2,10 +2,11 @@ package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Handover;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
+import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -26,39 +27,44 @@ public interface DeviceRegistry {
     /** Returns false for a device that was moved away or removed. */
     boolean isOwned(int deviceIndex);
 
-    /**
-     * Returns whether a reading whose interval starts at {@code timeMillis} belongs to this region. The region of a
-     * device's first enrollment owns all of its earlier history.
-     */
-    boolean isOwnedAt(int deviceIndex, long timeMillis);
+    /** Returns this cell's copy of the device's periods. The last one is this region's. */
+    OwnershipPeriods getOwnershipPeriods(int deviceIndex);
 
-    /** Returns the time of this region's last adoption of the device, or 0 if it never adopted it. */
-    long getLastAdoptionMillis(int deviceIndex);
+    /** Returns whether a reading whose interval starts at {@code timeMillis} belongs to this region. */
+    default boolean isOwnedAt(int deviceIndex, long timeMillis) {
+        return getOwnershipPeriods(deviceIndex)
+                .findOwner(timeMillis)
+                .filter(OwnershipPeriods.LOCAL_REGION::equals)
+                .isPresent();
+    }
 
-    /** Returns the adoption with which the ownership at {@code timeMillis} began, or 0 if there is none. */
-    long getAdoptionMillis(int deviceIndex, long timeMillis);
+    /** Returns the start of this region's last period, before which it selects the device for no event. */
+    default long getOwnershipStartMillis(int deviceIndex) {
+        return getOwnershipPeriods(deviceIndex).getLastPeriod().getStartMillis();
+    }
 
-    /** Returns this region's releases and adoptions of the device, oldest first. It lacks those of earlier format versions and of a lost log. */
-    List<Handover> listHandovers(int deviceIndex);
-
-    /** Returns when the region released the device, or {@link Long#MAX_VALUE} while it owns it. */
+    /** Returns the end of this region's last period: {@link Long#MAX_VALUE} until the release, and then a lower bound until the end is committed. */
     long getOwnershipEndMillis(int deviceIndex);
 
-    /**
-     * Returns the region from which this one first adopted the device after {@code timeMillis}, or the empty string if
-     * there was no later adoption or this region owned the device then. That region either was the owner at {@code
-     * timeMillis} or names an earlier one.
-     */
-    String getFormerRegion(int deviceIndex, long timeMillis);
+    /** Returns whether all intervals from {@code firstStartMillis} to {@code lastStartMillis}, which have begun, are finally this region's. */
+    default boolean mayStoreReadings(int deviceIndex, long firstStartMillis, long lastStartMillis) {
+        return lastStartMillis < getOwnershipEndMillis(deviceIndex)
+                && isOwnedAt(deviceIndex, firstStartMillis)
+                && lastStartMillis < getOwnershipPeriods(deviceIndex).getNextChangeMillis(firstStartMillis);
+    }
 
-    /** Returns the time of the adoption to which {@link #getFormerRegion} refers, or 0 if there is none. */
-    long getNextAdoptionMillis(int deviceIndex, long timeMillis);
-
-    /** Returns each region from which this one has adopted the device, oldest first. */
-    List<String> listFormerRegions(int deviceIndex);
+    /** Returns each other region that had the device before this one, oldest first. */
+    default List<String> listFormerRegions(int deviceIndex) {
+        return getOwnershipPeriods(deviceIndex).listRegions().stream()
+                .filter(region -> !region.equals(OwnershipPeriods.LOCAL_REGION))
+                .toList();
+    }
 
     /** Returns the region to which the device moved, or the empty string if it is owned or was removed. */
     String getDestinationRegion(int deviceIndex);
+
+    /** Returns the record with which the device has left, unless it is owned. */
+    Optional<TransferRecord> findTransferRecord(int deviceIndex);
 
     DeviceType getDeviceType(int deviceIndex);
 

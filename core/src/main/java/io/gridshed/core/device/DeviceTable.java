@@ -47,6 +47,7 @@ public final class DeviceTable {
     private final IntColumn[] columns =
             Arrays.stream(DeviceField.values()).map(_ -> new IntColumn()).toArray(IntColumn[]::new);
     private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
+    private final OwnershipTable ownershipTable = new OwnershipTable();
     private final Map<DeviceField, LabelIndex> labelIndexes =
             new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
     private final HomeIndex homeIndex = new HomeIndex();
@@ -55,6 +56,10 @@ public final class DeviceTable {
     private final CurtailedRecords curtailedRecords = new CurtailedRecords();
     private final ScopeRecords scopeRecords = new ScopeRecords();
     private volatile int publishedCount;
+
+    public OwnershipTable getOwnershipTable() {
+        return ownershipTable;
+    }
 
     public ScopeRecords getScopeRecords() {
         return scopeRecords;
@@ -232,6 +237,11 @@ public final class DeviceTable {
                         .build()),
                 curtailedRecords.captureParts(),
                 scopeRecords.captureParts(),
+                ownershipTable
+                        .captureGroups()
+                        .map(group -> SnapshotPart.newBuilder()
+                                .setOwnershipGroup(group)
+                                .build()),
                 ImmutableSortedMap.copyOf(ownerships).values().stream()
                         .map(ownership -> SnapshotPart.newBuilder()
                                 .setOwnership(ownership)
@@ -239,21 +249,14 @@ public final class DeviceTable {
     }
 
     public void restoreIdPage(IdPage page) {
-        DeviceIdTable table = idTables.get(page.getTableIndex());
-        if (page.getImage().isEmpty()) {
-            page.getIdsList().forEach(table::addId);
-        } else {
-            table.restorePage(page.getImage());
-        }
+        idTables.get(page.getTableIndex()).restorePage(page.getImage());
         publishDevices();
     }
 
     public void restoreColumnPage(ColumnPage page) {
         checkArgument(page.getFieldIndex() < columns.length, "Unknown field_index=%s", page.getFieldIndex());
         DeviceField field = DeviceField.values()[page.getFieldIndex()];
-        for (int offset = 0; offset < page.getValuesCount(); offset++) {
-            setValue(field, page.getFirstDeviceIndex() + offset, page.getValues(offset));
-        }
+
         if (!page.getImage().isEmpty()) {
             columns[field.ordinal()].restorePage(page.getFirstDeviceIndex(), page.getImage());
         }

@@ -2,18 +2,17 @@ package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.Handover;
 import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads whichever {@link DeviceTable} is current, so that callers may keep it across a snapshot restore. */
 public final class DeviceTableView implements DeviceRegistry {
-    private static final int NO_PERIOD = -1;
 
     private final Supplier<DeviceTable> table;
 
@@ -43,39 +42,8 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
-    public boolean isOwnedAt(int deviceIndex, long timeMillis) {
-        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(null);
-        if (ownership == null) {
-            return isOwned(deviceIndex);
-        }
-        boolean isOwned = false;
-        for (long boundaryMillis : ownership.getBoundaryMillisList()) {
-            isOwned ^= boundaryMillis <= timeMillis;
-        }
-        return isOwned;
-    }
-
-    @Override
-    public long getLastAdoptionMillis(int deviceIndex) {
-        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(null);
-        return ownership == null ? 0 : ownership.getBoundaryMillis((ownership.getBoundaryMillisCount() - 1) / 2 * 2);
-    }
-
-    @Override
-    public long getAdoptionMillis(int deviceIndex, long timeMillis) {
-        List<Long> passed = table.get().findOwnership(deviceIndex).stream()
-                .flatMap(ownership -> ownership.getBoundaryMillisList().stream())
-                .filter(boundaryMillis -> boundaryMillis <= timeMillis)
-                .toList();
-        return passed.size() % 2 == 1 ? passed.getLast() : 0;
-    }
-
-    @Override
-    public List<Handover> listHandovers(int deviceIndex) {
-        return table.get()
-                .findOwnership(deviceIndex)
-                .map(Ownership::getHandoversList)
-                .orElse(List.of());
+    public OwnershipPeriods getOwnershipPeriods(int deviceIndex) {
+        return table.get().getOwnershipTable().getPeriods(deviceIndex, OwnershipPeriods.LOCAL_REGION);
     }
 
     @Override
@@ -83,33 +51,14 @@ public final class DeviceTableView implements DeviceRegistry {
         if (isOwned(deviceIndex)) {
             return Long.MAX_VALUE;
         }
-        return table.get()
+        OwnershipPeriods periods = getOwnershipPeriods(deviceIndex);
+        long releaseMillis = table.get()
                 .findOwnership(deviceIndex)
-                .map(ownership -> ownership.getBoundaryMillisList().getLast())
+                .map(Ownership::getReleaseMillis)
                 .orElse(0L);
-    }
-
-    @Override
-    public String getFormerRegion(int deviceIndex, long timeMillis) {
-        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
-        int period = findNextPeriod(ownership, timeMillis);
-        return period == NO_PERIOD ? "" : ownership.getSourceRegions(period);
-    }
-
-    @Override
-    public List<String> listFormerRegions(int deviceIndex) {
-        return table.get().findOwnership(deviceIndex).stream()
-                .flatMap(ownership -> ownership.getSourceRegionsList().stream())
-                .filter(region -> !region.isEmpty())
-                .distinct()
-                .toList();
-    }
-
-    @Override
-    public long getNextAdoptionMillis(int deviceIndex, long timeMillis) {
-        Ownership ownership = table.get().findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
-        int period = findNextPeriod(ownership, timeMillis);
-        return period == NO_PERIOD ? 0 : ownership.getBoundaryMillis(2 * period);
+        return periods.isClosed()
+                ? periods.getEndMillis()
+                : Math.max(releaseMillis, periods.getLastPeriod().getStartMillis());
     }
 
     @Override
@@ -118,6 +67,14 @@ public final class DeviceTableView implements DeviceRegistry {
                 .findOwnership(deviceIndex)
                 .map(Ownership::getDestinationRegion)
                 .orElse("");
+    }
+
+    @Override
+    public Optional<TransferRecord> findTransferRecord(int deviceIndex) {
+        return table.get()
+                .findOwnership(deviceIndex)
+                .filter(Ownership::hasTransferRecord)
+                .map(Ownership::getTransferRecord);
     }
 
     @Override
@@ -246,15 +203,5 @@ public final class DeviceTableView implements DeviceRegistry {
 
     private int getValue(DeviceField field, int deviceIndex) {
         return table.get().getValue(field, deviceIndex);
-    }
-
-    /** Returns the first period of ownership after {@code timeMillis}, unless that time is within a period. */
-    private static int findNextPeriod(Ownership ownership, long timeMillis) {
-        long passedCount = ownership.getBoundaryMillisList().stream()
-                .filter(boundaryMillis -> boundaryMillis <= timeMillis)
-                .count();
-        return passedCount % 2 == 0 && passedCount / 2 < ownership.getSourceRegionsCount()
-                ? (int) (passedCount / 2)
-                : NO_PERIOD;
     }
 }

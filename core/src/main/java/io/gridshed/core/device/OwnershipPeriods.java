@@ -20,6 +20,11 @@ public record OwnershipPeriods(OwnershipList list) {
     public static final OwnershipPeriods ALWAYS_LOCAL = createFirstPeriod(LOCAL_REGION);
 
     public OwnershipPeriods {
+        checkList(list);
+    }
+
+    /** @throws IllegalArgumentException unless the periods of {@code list} start at 0 and are in order */
+    public static void checkList(OwnershipList list) {
         checkArgument(
                 list.getPeriodsCount() > 0 && list.getPeriods(0).getStartMillis() == 0,
                 "No ownership period has start_millis=0");

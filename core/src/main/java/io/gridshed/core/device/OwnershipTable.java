@@ -79,7 +79,7 @@ public final class OwnershipTable {
         });
     }
 
-    void restoreGroup(OwnershipGroup group) {
+    public void restoreGroup(OwnershipGroup group) {
         var periods = new OwnershipPeriods(group.getList());
         Bitmaps.decodeBitmap(group.getDevices()).forEach((int deviceIndex) -> putCopy(deviceIndex, periods));
     }

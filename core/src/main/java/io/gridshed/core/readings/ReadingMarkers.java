@@ -13,11 +13,10 @@ public final class ReadingMarkers {
     public static final long MAX_LEASE_MILLIS =
             ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
-    /** The reading is a part of an imported or corrected row that covers several intervals. This bit also combines with the next marker. */
+    /** The reading is a part of an imported or corrected row that covers several intervals.  */
     public static final long SPLIT_ROW_INDEX = 1L << 48;
 
-    /** The reading belongs to the region that owned the device at the time, in milliseconds, that is added to this index. */
-    private static final long FORMER_OWNER_INDEX = 1L << 49;
+    // Bit 49 is set in readings that release f5ea7f3c forwarded.
 
     /** The reading is an imported estimate. This bit combines with the others. */
     public static final long ESTIMATE_INDEX = 1L << 50;
@@ -38,25 +37,6 @@ public final class ReadingMarkers {
 
     public static Reading markSplitRow(Reading reading) {
         return replaceIndex(reading, SPLIT_ROW_INDEX);
-    }
-
-    /** Assigns {@code reading} to the region that owned the device at {@code ownershipMillis}, less than a lease before it. */
-    public static Reading markFormerOwner(Reading reading, long ownershipMillis) {
-        long rowBits = reading.appliedSequenceNumber().index() & (SPLIT_ROW_INDEX | ESTIMATE_INDEX);
-        return replaceIndex(reading, FORMER_OWNER_INDEX + rowBits + ownershipMillis);
-    }
-
-    /** Returns the time at which a region must have owned the device to store and credit {@code reading}. */
-    public static long getOwnershipMillis(Reading reading) {
-        return getOwnershipMillis(
-                reading.intervalStartMillis(), reading.appliedSequenceNumber().index());
-    }
-
-    public static long getOwnershipMillis(long intervalStartMillis, long appliedIndex) {
-        long markedMillis = (appliedIndex & ~(SPLIT_ROW_INDEX | ESTIMATE_INDEX)) - FORMER_OWNER_INDEX;
-        return markedMillis < intervalStartMillis && markedMillis >= intervalStartMillis - MAX_LEASE_MILLIS
-                ? markedMillis
-                : intervalStartMillis;
     }
 
     private static Reading replaceIndex(Reading reading, long index) {

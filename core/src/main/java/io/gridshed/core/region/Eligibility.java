@@ -78,6 +78,7 @@ final class Eligibility {
 
     private boolean isEligible(int deviceIndex) {
         return data.registry.isOwned(deviceIndex)
+                && data.registry.getOwnershipStartMillis(deviceIndex) <= timeMillis
                 && data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
                 && scopeFilter.test(deviceIndex)
                 && (programs.isEmpty() || isWithinProgramLimits(deviceIndex))

@@ -1,33 +1,18 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EventCharge;
-import io.gridshed.core.region.proto.EventDates;
-import io.gridshed.core.region.proto.Handover;
-import io.gridshed.core.region.proto.Ownership;
-import io.gridshed.core.region.proto.RedirectDevices;
-import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
-import io.gridshed.core.region.proto.TransferRecord;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Changes which devices the region owns: enrollment, update, release and adoption. */
+/** Enrolls new devices, and updates the records of owned ones. */
 final class EnrollmentApplier {
     private final RegionData data;
     private final EntryContext context;
@@ -86,193 +71,6 @@ final class EnrollmentApplier {
         return result.setAddedCount(deviceCount - firstNewIndex)
                 .setUpdatedCount(updates.size())
                 .build();
-    }
-
-    /** Ends the ownership of the devices. Each keeps a numbered release, which its last contact with this region delivers. */
-    void releaseOwnership(ReleaseDevices release, ControlResult.Builder result) {
-        RoaringBitmap leaving = data.findOwnedDevices(release.getDeviceIdsList(), result::addSkippedDeviceIds);
-        data.events.releaseFromAllEvents(leaving, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
-        Map<Integer, List<Restriction>> restrictionsByDevice = new HashMap<>();
-        for (ActiveRestriction active :
-                data.restrictions.streamRestrictions(leaving).toList()) {
-            Restriction summary = active.getSummary();
-            RoaringBitmap.and(active.devices(), leaving)
-                    .forEach((int deviceIndex) -> restrictionsByDevice
-                            .computeIfAbsent(deviceIndex, _ -> new ArrayList<>())
-                            .add(summary));
-        }
-        ListMultimap<Integer, EventCharge> charges = new UsageApplier(data, context).listCharges(leaving);
-        Map<Integer, Map<Integer, Long>> begins = SeasonCounter.collectBegins(data.devices, data.events, leaving);
-        Map<Integer, Handover.Builder> claims = Handovers.collectClaims(data, leaving, context.timeMillis());
-        leaving.forEach((int deviceIndex) -> {
-            Ownership.Builder ownership = data.devices
-                    .findOwnership(deviceIndex)
-                    .map(Ownership::toBuilder)
-                    .orElseGet(() -> createFirstOwnership(deviceIndex));
-            // The previous owner's clock may be ahead of this region's.
-            long transferMillis = Math.max(
-                    context.timeMillis(), ownership.getBoundaryMillisList().getLast());
-            TransferRecord.Builder record = createTransferRecord(deviceIndex, transferMillis, begins.get(deviceIndex));
-            Handover.Builder handover = claims.get(deviceIndex);
-            if (handover != null) {
-                record.setHandover(handover.setTransferMillis(transferMillis));
-                ownership.addHandovers(handover);
-            }
-            data.devices.putOwnership(ownership
-                    .addBoundaryMillis(transferMillis)
-                    .setDestinationRegion(release.getDestinationRegion())
-                    .clearEventDates()
-                    .setTransferRecord(record.addAllEventCharges(charges.get(deviceIndex))
-                            .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of())))
-                    .build());
-            data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 0);
-        });
-        data.restrictions.removeDevices(leaving);
-        result.setReleasedCount(leaving.getCardinality());
-    }
-
-    /** Records where devices that this region does not own are. None gets a sequence number of this region's epoch. */
-    void redirectDevices(RedirectDevices redirects) {
-        Shadow unnumbered = context.withEpoch(0)
-                .createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT)
-                .build();
-        for (int position = 0; position < redirects.getDevicesCount(); position++) {
-            redirectDevice(redirects.getDevices(position), redirects.getDestinationRegions(position), unnumbered);
-        }
-        data.devices.publishDevices();
-    }
-
-    /** Returns the device's index. A new device gets {@code firstShadow}, and an owned one is left as it is. */
-    int redirectDevice(DeviceRecord record, String destination, Shadow firstShadow) {
-        int previousCount = data.devices.getDeviceIds().getCount();
-        int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
-        if (deviceIndex == previousCount) {
-            data.shadows.setShadow(deviceIndex, firstShadow);
-        } else if (data.registry.isOwned(deviceIndex)) {
-            return deviceIndex;
-        }
-        recordWriter.setRecord(deviceIndex, record);
-        // A cell with no record of the device has one empty period of ownership.
-        data.devices.putOwnership(data.devices
-                .findOwnership(deviceIndex)
-                .map(Ownership::toBuilder)
-                .orElseGet(() -> createFirstOwnership(deviceIndex).addBoundaryMillis(0))
-                .setDestinationRegion(destination)
-                .setRemovalEpoch(destination.isEmpty() ? data.header.getFenceEpoch() : 0)
-                .build());
-        return deviceIndex;
-    }
-
-    /** Adds the stored record of each released device, so that a repeated request gets the same answer. */
-    void addTransferRecords(ReleaseDevices release, ControlResult.Builder result) {
-        for (String deviceId : release.getDeviceIdsList()) {
-            int deviceIndex = data.registry.findDeviceIndex(deviceId);
-            if (deviceIndex != DeviceIdTable.NOT_FOUND) {
-                data.devices
-                        .findOwnership(deviceIndex)
-                        .filter(Ownership::hasTransferRecord)
-                        .ifPresent(ownership -> result.addTransferRecords(ownership.getTransferRecord()));
-            }
-        }
-    }
-
-    /** The context's epoch must be above that of every record. A device that is already owned is left as it is. */
-    ControlResult adoptDevices(List<TransferRecord> records) {
-        var adopted = new RoaringBitmap();
-        Map<Restriction, RoaringBitmap> devicesByRestriction = new LinkedHashMap<>();
-        Map<Integer, List<EventCharge>> charges = new HashMap<>();
-        Map<Integer, List<EventCharge>> departedCharges = new HashMap<>();
-        for (TransferRecord record : records) {
-            int deviceIndex =
-                    data.devices.getDeviceIds().addId(record.getDevice().getDeviceId());
-            if (!data.registry.isOwned(deviceIndex) && adopted.checkedAdd(deviceIndex)) {
-                data.devices
-                        .findOwnership(deviceIndex)
-                        .ifPresent(ownership -> departedCharges.put(
-                                deviceIndex, ownership.getTransferRecord().getEventChargesList()));
-                storeTransferRecord(deviceIndex, record);
-                charges.put(deviceIndex, record.getEventChargesList());
-                for (Restriction restriction : record.getRestrictionsList()) {
-                    devicesByRestriction
-                            .computeIfAbsent(restriction, _ -> new RoaringBitmap())
-                            .add(deviceIndex);
-                }
-            }
-        }
-        new AdoptedUsageApplier(data, context).adoptCharges(charges, departedCharges);
-        devicesByRestriction.forEach(data.restrictions::addRestriction);
-        data.restrictions.coverDevices(adopted, data.registry);
-        // Not an enrollment: a curtailment from the previous owner may still be in transit.
-        data.shadows.commandDevices(
-                adopted, context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
-        adopted.forEach((int deviceIndex) -> data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1));
-        data.devices.publishDevices();
-        return context.createResult().setAddedCount(adopted.getCardinality()).build();
-    }
-
-    static Ownership.Builder createFirstOwnership(int deviceIndex) {
-        return Ownership.newBuilder()
-                .setDeviceIndex(deviceIndex)
-                .addBoundaryMillis(0)
-                .addSourceRegions("");
-    }
-
-    private TransferRecord.Builder createTransferRecord(
-            int deviceIndex, long transferMillis, @Nullable Map<Integer, Long> begins) {
-        var record = TransferRecord.newBuilder();
-        if (begins != null) {
-            EventDates dates = EventDateLists.encodeDates(begins);
-            long startMillis = data.programs.getSeasonStartMillis(data.registry.getProgram(deviceIndex));
-            if (EventDateLists.countEventsSince(dates, startMillis) >= data.registry.getSeasonEventCount(deviceIndex)) {
-                record.setEventDates(dates);
-            }
-        }
-        return record.setDevice(data.registry.getDeviceRecord(deviceIndex))
-                .setEpoch(context.epoch())
-                .setTransferMillis(transferMillis)
-                .setOptOutCounter(data.registry.getOptOutCounter(deviceIndex))
-                .setIsOptedOutLocally(data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0)
-                .setSeasonEventCount(data.registry.getSeasonEventCount(deviceIndex))
-                .setRestDelaySeconds(data.devices.getValue(DeviceField.REST_DELAY_SECONDS, deviceIndex))
-                .setLastReleaseMillis(data.registry.getLastReleaseMillis(deviceIndex));
-    }
-
-    private void storeTransferRecord(int deviceIndex, TransferRecord record) {
-        recordWriter.setRecord(deviceIndex, record.getDevice());
-        // A redirect may have brought a newer key, whose unit has its own opt-out counter.
-        boolean isCurrentKey =
-                record.getDevice().getKeyGeneration() == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);
-        data.devices.setValue(
-                DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
-        data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
-        int eventCount = SeasonCounter.countAdoptedEvents(
-                record, data.programs.getSeasonStartMillis(record.getDevice().getProgram()));
-        data.devices.setValue(DeviceField.SEASON_EVENT_COUNT, deviceIndex, eventCount);
-        Ownership previous = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
-        // Another region may have waived the charge with which the device left, and with it that release.
-        previous.getTransferRecord().getEventChargesList().stream()
-                .filter(EventCharge::hasPreviousReleaseMillis)
-                .mapToLong(EventCharge::getPreviousReleaseMillis)
-                .min()
-                .ifPresent(releaseMillis -> data.devices.setValue(
-                        DeviceField.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000)));
-        data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
-        data.devices.setValue(DeviceField.REST_DELAY_SECONDS, deviceIndex, record.getRestDelaySeconds());
-        // A restored center may repeat an adoption after this region has released the device again.
-        long adoptionMillis =
-                Math.max(record.getTransferMillis(), Iterables.getLast(previous.getBoundaryMillisList(), 0L));
-        var ownership = Ownership.newBuilder().addAllHandovers(previous.getHandoversList());
-        ownership.addHandovers(Handovers.recordAdoption(data, record, adoptionMillis));
-        if (record.hasEventDates()) {
-            ownership.setEventDates(record.getEventDates());
-        }
-        data.devices.putOwnership(ownership
-                .setDeviceIndex(deviceIndex)
-                .addAllBoundaryMillis(previous.getBoundaryMillisList())
-                .addAllSourceRegions(previous.getSourceRegionsList())
-                .addSourceRegions(record.getSourceRegion())
-                .addBoundaryMillis(adoptionMillis)
-                .build());
     }
 
     /** Returns the fields on which a curtailment or its eligibility depends. */

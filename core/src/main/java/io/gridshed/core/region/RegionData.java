@@ -94,6 +94,7 @@ final class RegionData {
             case ID_PAGE -> devices.restoreIdPage(part.getIdPage());
             case COLUMN_PAGE -> devices.restoreColumnPage(part.getColumnPage());
             case OWNERSHIP -> devices.putOwnership(part.getOwnership());
+            case OWNERSHIP_GROUP -> devices.getOwnershipTable().restoreGroup(part.getOwnershipGroup());
             case SHADOW_GROUP -> shadows.restoreGroup(part.getShadowGroup());
             case PROGRAM -> programs.storeProgram(part.getProgram());
             case RESTRICTION -> restrictions.restoreRestriction(part.getRestriction());

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
 import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ActionSettings;
@@ -13,6 +14,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.OwnershipLists;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RedirectDevices;
@@ -135,6 +137,11 @@ public final class RegionInputs {
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getAdoptedDevices());
                 Bitmaps.decodeBitmap(entry.getUsageWaiver().getReturnedDevices());
             }
+            case CLOSE_OWNERSHIP ->
+                entry.getCloseOwnership().getCohortsList().forEach(cohort -> {
+                    checkTime("end_millis", cohort.getEndMillis());
+                    Bitmaps.decodeBitmap(cohort.getDevices());
+                });
             case ADVANCE_TIME, RESET_TIME, FRAGMENT, IS_SEND_WINDOW_LONG -> {}
             case ENTRY_NOT_SET -> throw new IllegalArgumentException("The entry is empty");
         }
@@ -159,17 +166,15 @@ public final class RegionInputs {
                 listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case ADOPTION_PART -> change.getAdoptionPart().getRecordsList().forEach(RegionInputs::checkTransferRecord);
-            case RESTORE_ADOPTIONS ->
-                change.getRestoreAdoptions().getRecordsList().forEach(RegionInputs::checkTransferRecord);
-            case RESTORE_OWNERSHIP ->
-                change.getRestoreOwnership().getHistoriesList().forEach(history -> {
-                    checkDeviceRecord(history.getDevice());
-                    checkRange("boundary_count", history.getBoundaryMillisCount(), 1, Integer.MAX_VALUE);
-                    checkSameLength(
-                            "source_regions",
-                            history.getSourceRegionsCount(),
-                            (history.getBoundaryMillisCount() + 1) / 2);
-                });
+            case RESTORE_DEPARTURES ->
+                change.getRestoreDepartures()
+                        .getDeparturesList()
+                        .forEach(departure -> checkDeviceRecord(departure.getDevice()));
+            case PUT_OWNERSHIP_LISTS -> {
+                OwnershipLists lists = change.getPutOwnershipLists();
+                checkSameLength("lists", lists.getListsCount(), lists.getDeviceIdsCount());
+                lists.getListsList().forEach(OwnershipPeriods::checkList);
+            }
             case REDIRECT_DEVICES -> {
                 RedirectDevices redirects = change.getRedirectDevices();
                 redirects.getDevicesList().forEach(RegionInputs::checkDeviceRecord);
@@ -184,7 +189,7 @@ public final class RegionInputs {
                                     && !part.hasSetEpoch()
                                     && !part.hasAdoptDevices()
                                     && !part.hasAdoptionPart()
-                                    && !part.hasRestoreOwnership()
+                                    && !part.hasRestoreDepartures()
                                     && !part.hasRedirectDevices(),
                             "A batch cannot hold change=%s",
                             part.getChangeCase());
@@ -216,7 +221,7 @@ public final class RegionInputs {
                         == record.getEventDates().getBeginSecondsCount(),
                 "event_id_hashes and begin_seconds differ in length");
         checkDeviceRecord(record.getDevice());
-        checkTime("transfer_millis", record.getTransferMillis());
+        OwnershipPeriods.checkList(record.getOwnership());
         checkTime("last_release_millis", record.getLastReleaseMillis());
         record.getRestrictionsList().forEach(RegionInputs::checkRestriction);
     }

@@ -257,8 +257,7 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public RoaringBitmap findUnconfirmedReleases(long timeMillis) {
-        return RoaringBitmap.or(
-                RestPeriods.findUnconfirmedDevices(data, timeMillis), Handovers.findLeasedDevices(data, timeMillis));
+        return RestPeriods.findUnconfirmedDevices(data, timeMillis);
     }
 
     @Override
@@ -471,6 +470,7 @@ public final class RegionStateMachine implements RegionState {
                 setSendWindow(entry.getIsSendWindowLong(), logIndex);
                 yield success;
             }
+            case CLOSE_OWNERSHIP -> new OwnershipApplier(data, context).closePeriods(entry.getCloseOwnership());
             case RESET_TIME -> resetTime(context, entry);
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");

@@ -1,6 +1,5 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.format.MessageLists;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -34,20 +33,13 @@ final class RegistryChangeApplier {
                     Rejection.REJECTION_OUT_OF_ORDER,
                     "previous_sequence=" + change.getPreviousSequence() + " is not applied");
         }
-        ControlResult.Builder result = (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
-                .toBuilder().setLastLocalActionSequence(data.auditLog.getLastSequence());
-        if (change.getMaxTransferRecordBytes() > 0) {
-            List<List<TransferRecord>> parts =
-                    MessageLists.partitionBySize(result.getTransferRecordsList(), change.getMaxTransferRecordBytes());
-            result.clearTransferRecords()
-                    .addAllTransferRecords(parts.getFirst())
-                    .setHasMoreTransferRecords(parts.size() > 1);
-        }
-        return result.build();
+        return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
+                .toBuilder()
+                        .setLastLocalActionSequence(data.auditLog.getLastSequence())
+                        .build();
     }
 
     private ControlResult applyBatch(RegistryBatch batch) {
-        ControlResult.Builder result = context.createResult();
         for (RegistryChange change : batch.getChangesList()) {
             // An earlier change may have raised the epoch.
             ControlResult part =
@@ -55,16 +47,13 @@ final class RegistryChangeApplier {
             if (part.getRejection() != Rejection.REJECTION_NONE) {
                 return part;
             }
-            result.addAllTransferRecords(part.getTransferRecordsList());
         }
-        return result.build();
+        return context.createResult().build();
     }
 
     private ControlResult applyOnce(RegistryChange change) {
         if (change.getCenterSequence() <= data.header.getLastCenterSequence()) {
-            ControlResult.Builder result = context.createResult();
-            new EnrollmentApplier(data, context).addTransferRecords(change.getReleaseDevices(), result);
-            return result.build();
+            return context.createResult().build();
         }
         if (context.epoch() == 0 && !change.hasSetEpoch()) {
             return context.createRejection(
@@ -83,7 +72,7 @@ final class RegistryChangeApplier {
 
     private ControlResult applyNewChange(RegistryChange change) {
         ControlResult.Builder result = context.createResult();
-        var enrollment = new EnrollmentApplier(data, context);
+        var ownership = new OwnershipApplier(data, context);
         switch (change.getChangeCase()) {
             case SET_EPOCH -> result.mergeFrom(setEpoch(change.getSetEpoch()));
             case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
@@ -93,24 +82,19 @@ final class RegistryChangeApplier {
                 result.mergeFrom(
                         data.header.getIsRestored()
                                 ? new RestoreApplier(data, context).confirmDevices(devices)
-                                : enrollment.enrollDevices(devices));
+                                : new EnrollmentApplier(data, context).enrollDevices(devices));
             }
-            case RELEASE_DEVICES -> {
-                enrollment.releaseOwnership(change.getReleaseDevices(), result);
-                enrollment.addTransferRecords(change.getReleaseDevices(), result);
-            }
+            case RELEASE_DEVICES -> ownership.releaseOwnership(change.getReleaseDevices(), result);
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
             case ADOPTION_PART -> result.mergeFrom(adoptDevices(change.getAdoptionPart()));
-            case RESTORE_ADOPTIONS ->
-                change.getRestoreAdoptions()
-                        .getRecordsList()
-                        .forEach(new RestoreApplier(data, context)::restoreAdoption);
-            case RESTORE_OWNERSHIP -> new RestoreApplier(data, context).restoreOwnership(change.getRestoreOwnership());
+            case RESTORE_DEPARTURES ->
+                new RestoreApplier(data, context).restoreDepartures(change.getRestoreDepartures());
+            case PUT_OWNERSHIP_LISTS -> ownership.putLists(change.getPutOwnershipLists());
             case STORE_RECOVERY_RECORD ->
                 data.recoveryRecords.putRecord(change.getStoreRecoveryRecord().toBuilder()
                         .setCenterSequence(change.getCenterSequence())
                         .build());
-            case REDIRECT_DEVICES -> enrollment.redirectDevices(change.getRedirectDevices());
+            case REDIRECT_DEVICES -> ownership.redirectDevices(change.getRedirectDevices());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->
                 result.mergeFrom(new RestrictionApplier(data, context)
@@ -201,7 +185,7 @@ final class RegistryChangeApplier {
         }
         long epoch = Math.max(context.epoch(), adoption.getEpoch());
         data.header = data.header.toBuilder().setEpoch(epoch).build();
-        return new EnrollmentApplier(data, context.withEpoch(epoch)).adoptDevices(adoption.getRecordsList());
+        return new OwnershipApplier(data, context.withEpoch(epoch)).adoptDevices(adoption);
     }
 
     private ControlResult createStaleEpochRejection(long epoch, long previousEpoch) {

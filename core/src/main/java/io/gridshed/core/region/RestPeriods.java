@@ -55,7 +55,7 @@ final class RestPeriods {
                 Bitmaps.decodeBitmap(entry.getReturnedDevices()),
                 deviceIndex -> data.registry.isOwned(deviceIndex)
                         && data.shadows.getShadow(deviceIndex).getCommandIndex() <= entry.getObservedLogIndex());
-        Handovers.endLeases(data.devices, returned, entry.getObservedMillis());
+
         returned.forEach((int deviceIndex) -> {
             long delayMillis = entry.getObservedMillis() - data.registry.getLastReleaseMillis(deviceIndex);
             int presentSeconds = data.devices.getValue(DeviceField.REST_DELAY_SECONDS, deviceIndex);

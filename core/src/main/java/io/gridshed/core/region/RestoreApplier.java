@@ -1,23 +1,20 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.LogGap;
-import io.gridshed.core.region.proto.Ownership;
-import io.gridshed.core.region.proto.OwnershipHistory;
 import io.gridshed.core.region.proto.PastEvent;
 import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.RestoreOwnership;
+import io.gridshed.core.region.proto.RestoreDepartures;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +38,7 @@ final class RestoreApplier {
 
     /** Makes the region own {@code records}, whatever the backup says, and releases each under the new epoch. */
     ControlResult confirmDevices(List<DeviceRecord> records) {
-        List<TransferRecord> returned = new ArrayList<>();
+        AdoptDevices.Builder returned = AdoptDevices.newBuilder();
         for (DeviceRecord record : records) {
             int deviceIndex = data.registry.findDeviceIndex(record.getDeviceId());
             if (deviceIndex != DeviceIdTable.NOT_FOUND && !data.registry.isOwned(deviceIndex)) {
@@ -53,15 +50,13 @@ final class RestoreApplier {
                             .clearIsOptedOutLocally()
                             .build();
                 }
-                returned.add(transfer.toBuilder()
-                        .setDevice(record)
-                        .setTransferMillis(Math.max(context.timeMillis(), transfer.getTransferMillis()))
-                        .build());
+                // The center sends the periods before the rebuild ends.
+                returned.addRecords(
+                        transfer.toBuilder().setDevice(record).setOwnership(OwnershipPeriods.ALWAYS_LOCAL.list()));
             }
         }
-        var enrollment = new EnrollmentApplier(data, context);
-        enrollment.adoptDevices(returned);
-        ControlResult result = enrollment.enrollDevices(records);
+        new OwnershipApplier(data, context).adoptDevices(returned.build());
+        ControlResult result = new EnrollmentApplier(data, context).enrollDevices(records);
         RoaringBitmap named = data.findOwnedDevices(Lists.transform(records, DeviceRecord::getDeviceId), _ -> {});
         data.shadows.commandDevices(
                 Bitmaps.filterBitmap(named, this::isUnconfirmed),
@@ -69,118 +64,33 @@ final class RestoreApplier {
         return result;
     }
 
-    /** Lets the present period of ownership begin with {@code move}, which the lost cell had applied. */
-    void restoreAdoption(TransferRecord move) {
-        int deviceIndex = data.registry.findDeviceIndex(move.getDevice().getDeviceId());
-        if (deviceIndex == DeviceIdTable.NOT_FOUND || !data.registry.isOwned(deviceIndex)) {
-            return;
-        }
-        Ownership.Builder ownership = data.devices
-                .findOwnership(deviceIndex)
-                .map(Ownership::toBuilder)
-                .orElseGet(() -> EnrollmentApplier.createFirstOwnership(deviceIndex));
-        int lastIndex = ownership.getBoundaryMillisCount() - 1;
-        long releaseMillis = lastIndex == 0 ? 0 : ownership.getBoundaryMillis(lastIndex - 1);
-        LogGap gap = Iterables.getLast(data.header.getLogGapsList(), LogGap.getDefaultInstance());
-        if (data.header.getIsRestored()
-                && deviceIndex < gap.getDeviceCount()
-                && ownership.getBoundaryMillis(lastIndex) < gap.getStartMillis()
-                && gap.getStartMillis() < move.getTransferMillis()) {
-            // The device left and returned after the backup, which proves the earlier period up to its own time.
-            data.devices.putOwnership(ownership
-                    .addBoundaryMillis(gap.getStartMillis())
-                    .addBoundaryMillis(move.getTransferMillis())
-                    .addSourceRegions(move.getSourceRegion())
-                    .build());
-        } else if (move.getTransferMillis() >= releaseMillis) {
-            data.devices.putOwnership(ownership
-                    .setBoundaryMillis(lastIndex, move.getTransferMillis())
-                    .setSourceRegions(ownership.getSourceRegionsCount() - 1, move.getSourceRegion())
-                    .build());
-        }
-    }
-
-    /** Takes the center's periods of ownership, and releases each device that has left from the lost cell's commands. */
-    void restoreOwnership(RestoreOwnership change) {
-        Map<Long, Shadow> releasesByEpoch = new HashMap<>();
-        var enrollment = new EnrollmentApplier(data, context);
+    /** Releases each device that has left from the lost cell's commands, and records where it is. */
+    void restoreDepartures(RestoreDepartures change) {
         if (data.header.getIsRestored()) {
             releaseDevices(data.findOwnedDevices(
-                    change.getHistoriesList().stream()
-                            .filter(history -> history.getBoundaryMillisCount() % 2 == 0)
-                            .map(history -> history.getDevice().getDeviceId())
-                            .toList(),
+                    Lists.transform(
+                            change.getDeparturesList(),
+                            departure -> departure.getDevice().getDeviceId()),
                     _ -> {}));
         }
-        var lostHandovers = new LostHandovers(data);
-        for (OwnershipHistory history : change.getHistoriesList()) {
-            String deviceId = history.getDevice().getDeviceId();
-            int deviceIndex = data.registry.findDeviceIndex(deviceId);
-            boolean isKnown = deviceIndex != DeviceIdTable.NOT_FOUND;
-            boolean isOwned = isKnown && data.registry.isOwned(deviceIndex);
-            if (isOwned != (history.getBoundaryMillisCount() % 2 == 1)) {
-                continue;
+        Map<Long, Shadow> releasesByEpoch = new HashMap<>();
+        var ownership = new OwnershipApplier(data, context);
+        for (RestoreDepartures.Departure departure : change.getDeparturesList()) {
+            Shadow release = releasesByEpoch.computeIfAbsent(
+                    departure.getReleaseEpoch(),
+                    epoch -> context.withEpoch(epoch)
+                            .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
+                            .build());
+            int deviceIndex =
+                    data.registry.findDeviceIndex(departure.getDevice().getDeviceId());
+            if (deviceIndex != DeviceIdTable.NOT_FOUND
+                    && !data.registry.isOwned(deviceIndex)
+                    && data.shadows.getShadow(deviceIndex).getEpoch() < release.getEpoch()) {
+                data.shadows.setShadow(deviceIndex, release);
             }
-            if (!isOwned) {
-                Shadow release = releasesByEpoch.computeIfAbsent(
-                        history.getReleaseEpoch(),
-                        epoch -> context.withEpoch(epoch)
-                                .createShadow(ShadowKind.SHADOW_KIND_RELEASE)
-                                .build());
-                if (isKnown && data.shadows.getShadow(deviceIndex).getEpoch() < release.getEpoch()) {
-                    data.shadows.setShadow(deviceIndex, release);
-                }
-                deviceIndex = enrollment.redirectDevice(history.getDevice(), history.getDestinationRegion(), release);
-            }
-            data.devices.putOwnership(lostHandovers.addReleases(mergeHistory(deviceIndex, history)));
-            data.devices.publishDevices();
+            ownership.redirectDevice(departure.getDevice(), departure.getDestinationRegion(), release);
         }
-    }
-
-    /** The cell's own periods hold up to the center's first move, since the center may lack earlier ones. */
-    private Ownership mergeHistory(int deviceIndex, OwnershipHistory history) {
-        Ownership.Builder ownership = data.devices
-                .findOwnership(deviceIndex)
-                .map(Ownership::toBuilder)
-                .orElseGet(() -> EnrollmentApplier.createFirstOwnership(deviceIndex));
-        List<Long> boundaries = new ArrayList<>(ownership.getBoundaryMillisList());
-        boundaries.removeIf(millis -> millis >= history.getFirstMoveMillis());
-        List<Long> laterBoundaries = new ArrayList<>(history.getBoundaryMillisList());
-        if (boundaries.size() % 2 == 1) {
-            long startMillis = boundaries.removeLast();
-            LogGap gap = Iterables.getLast(data.header.getLogGapsList(), LogGap.getDefaultInstance());
-            if (history.getIsFirstSource()) {
-                laterBoundaries.set(0, startMillis);
-            } else if (deviceIndex < gap.getDeviceCount()
-                    && startMillis < gap.getStartMillis()
-                    && gap.getStartMillis() < history.getFirstMoveMillis()) {
-                // The device left after the backup, which proves the period up to its own time.
-                boundaries.addAll(List.of(startMillis, gap.getStartMillis()));
-            }
-        } else if (history.getIsFirstSource() && Iterables.getLast(boundaries, 0L) > 0) {
-            // No site knows when the device returned.
-            laterBoundaries.set(0, history.getFirstMoveMillis());
-        }
-        int periodCount = boundaries.size() / 2;
-        List<String> sources = new ArrayList<>(ownership.getSourceRegionsList().subList(0, periodCount));
-        sources.addAll(history.getSourceRegionsList());
-        if (history.getIsFirstSource()
-                && periodCount < ownership.getSourceRegionsCount()
-                && ownership.getBoundaryMillis(2 * periodCount) == laterBoundaries.getFirst()) {
-            sources.set(periodCount, ownership.getSourceRegions(periodCount));
-        }
-        if (ownership.hasTransferRecord()
-                && ownership.getTransferRecord().getTransferMillis() > laterBoundaries.getLast()) {
-            // This cell has applied the release late. A restored center would take its time from the record.
-            ownership.getTransferRecordBuilder().setTransferMillis(laterBoundaries.getLast());
-        }
-        return ownership
-                .clearBoundaryMillis()
-                .addAllBoundaryMillis(boundaries)
-                .addAllBoundaryMillis(laterBoundaries)
-                .clearSourceRegions()
-                .addAllSourceRegions(sources)
-                .build();
+        data.devices.publishDevices();
     }
 
     /** Leaves a tombstone of each event that is over and was lost before its first result, which then names the lost period. */
@@ -207,7 +117,7 @@ final class RestoreApplier {
         for (int deviceIndex : devices) {
             release.addDeviceIds(data.registry.getDeviceId(deviceIndex));
         }
-        new EnrollmentApplier(data, context.withEpoch(0)).releaseOwnership(release.build(), context.createResult());
+        new OwnershipApplier(data, context.withEpoch(0)).releaseOwnership(release.build(), context.createResult());
     }
 
     boolean isUnconfirmed(int deviceIndex) {

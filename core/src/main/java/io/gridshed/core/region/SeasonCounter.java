@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -113,9 +114,10 @@ final class SeasonCounter {
 
     /** A device that was adopted without dates keeps its count if one of its events may be in the season. */
     private static int getUndatedCount(DeviceTable devices, int deviceIndex, long startMillis) {
-        long adoptionMillis = devices.findOwnership(deviceIndex)
-                .map(ownership -> ownership.getBoundaryMillisList().getLast())
-                .orElse(0L);
+        long adoptionMillis = devices.getOwnershipTable()
+                .getPeriods(deviceIndex, OwnershipPeriods.LOCAL_REGION)
+                .getLastPeriod()
+                .getStartMillis();
         long releaseMillis = UsageApplier.readMillis(devices, DeviceField.LAST_RELEASE_SECONDS, deviceIndex);
         return precedesSeason(adoptionMillis, releaseMillis, startMillis)
                 ? 0

@@ -10,9 +10,8 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
-import io.gridshed.core.readings.MovedReadings;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -52,7 +50,7 @@ public final class EventParticipants {
     private record Command(RoaringBitmap devices, IntFunction<String> describeForDevice) {}
 
     private final RegionEvent event;
-    private final List<RegionEvent> allEvents;
+
     private final VerificationParameters parameters;
     private final ReadingLoader appliedIndexLoader;
     private final EventFacts facts;
@@ -88,7 +86,7 @@ public final class EventParticipants {
             List<IntervalRange> creditedIntervals,
             ReadingLoader appliedIndexLoader) {
         this.event = event;
-        allEvents = Stream.concat(Stream.of(event), otherEvents.stream()).toList();
+
         this.parameters = parameters;
         this.appliedIndexLoader = appliedIndexLoader;
         this.creditedIntervals = creditedIntervals;
@@ -229,7 +227,7 @@ public final class EventParticipants {
                                 Iterables.concat(
                                         pauses,
                                         ownership.listInterruptedIntervals(member),
-                                        listUnownedIntervals(member, statuses))),
+                                        listUnownedIntervals(deviceIndex))),
                         member.isTreated()
                                 ? Iterables.concat(creditedIntervals, reported.listIntervals(deviceIndex))
                                 : List.of()),
@@ -239,30 +237,14 @@ public final class EventParticipants {
                 shares.handoverSeconds());
     }
 
-    /**
-     * Returns the intervals that another region may credit. This region keeps no record of the readings that it has forwarded, so a treated
-     * device owns none that may have been, and none that was ceded, whatever is stored here. A control, which is not paid, keeps those with a reading.
-     */
-    private List<IntervalRange> listUnownedIntervals(IntervalOwnership.Member member, ReadingStatuses statuses) {
-        int deviceIndex = member.deviceIndex();
-        if (registry.isOwned(deviceIndex) && registry.getLastAdoptionMillis(deviceIndex) == 0) {
+    private List<IntervalRange> listUnownedIntervals(int deviceIndex) {
+        if (registry.getOwnershipPeriods(deviceIndex).equals(OwnershipPeriods.ALWAYS_LOCAL)) {
             return List.of();
         }
         IntervalRange measured = parameters.computeMeasuredRange();
         return IntStream.range(measured.start(), measured.end())
-                .filter(offset -> {
-                    long startMillis = parameters.computeIntervalStart(offset).toEpochMilli();
-                    long storedIndex = member.isTreated() ? statuses.getStoredIndex(deviceIndex, offset) : 0;
-                    long ownershipMillis = ReadingMarkers.getOwnershipMillis(startMillis, storedIndex);
-                    long endMillis = parameters.computeIntervalStart(offset + 1).toEpochMilli();
-                    if (!registry.isOwnedAt(deviceIndex, ownershipMillis)) {
-                        return !MovedReadings.isTakenOver(registry, allEvents, deviceIndex, startMillis, endMillis);
-                    }
-                    return (MovedReadings.isCeded(registry, deviceIndex, startMillis, endMillis)
-                                    || MovedReadings.mayBeForwarded(
-                                            registry, allEvents, deviceIndex, ownershipMillis, startMillis, endMillis))
-                            && (member.isTreated() || statuses.getReadingsIndex(deviceIndex, offset) == 0);
-                })
+                .filter(offset -> !registry.isOwnedAt(
+                        deviceIndex, parameters.computeIntervalStart(offset).toEpochMilli()))
                 .mapToObj(offset -> new IntervalRange(offset, offset + 1))
                 .toList();
     }

@@ -13,6 +13,7 @@ import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.SnapshotRecord;
+import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
@@ -31,6 +32,7 @@ import java.util.Set;
 /** A center state with real region state machines, between which a test delivers each message explicitly. */
 final class CenterFixture {
     static final long START_MILLIS = 1_800_000_000_000L;
+    static final int INTERVAL_SECONDS = 10;
     static final List<String> REGIONS = List.of("north", "south", "west");
 
     CenterState state = new CenterState(new ResultVersionChains());
@@ -215,8 +217,15 @@ final class CenterFixture {
         return getCell(region).getRegistry().findDeviceIndex(deviceId);
     }
 
+    /** Each released device confirms at once. */
     ControlResult sendChange(String region, RegistryChange change) {
-        return applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setRegistryChange(change));
+        ControlResult result =
+                applyAtCell(region, RegionStateMachine.createEntry(nowMillis).setRegistryChange(change));
+        var ends = new OwnershipEnds(getCell(region), change);
+        ends.planEntry(devices -> devices, () -> nowMillis, INTERVAL_SECONDS)
+                .ifPresent(close -> applyAtCell(
+                        region, RegionStateMachine.createEntry(nowMillis).setCloseOwnership(close)));
+        return ends.addTransferRecords(result);
     }
 
     ControlResult tryAtCell(String region, ControlEntry.Builder entry) {

@@ -47,7 +47,8 @@ class CenterRegistryTest {
         center.deliverAllItems();
         assertThat(center.findOwners("d1")).containsExactly("north");
         assertThat(center.getCell("north").getEpoch()).isGreaterThan(sourceEpoch);
-        assertThat(center.getCell("north").getRegistry().getFormerRegion(0, 0)).isEqualTo("west");
+        assertThat(center.getCell("north").getRegistry().getOwnershipPeriods(0).findOwner(0))
+                .contains("west");
         assertThat(center.getProgress(move).effectiveRegions()).containsExactly("north", "west");
     }
 
@@ -246,7 +247,7 @@ class CenterRegistryTest {
         assertThat(List.of("moved", "moved-twice", "moving", "returned"))
                 .map(deviceId -> registry.getDestinationRegion(center.getCellIndex("north", deviceId)))
                 .containsExactly("south", "west", "south", "");
-        assertThat(registry.getLastAdoptionMillis(center.getCellIndex("north", "moved")))
+        assertThat(registry.getOwnershipStartMillis(center.getCellIndex("north", "moved")))
                 .isZero();
         assertThat(center.findOwners("moved")).containsExactly("south");
         assertThat(center.findOwners("returned")).containsExactly("north");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A cell that replaces a lost one while its device d1 leaves or returns. */
 class RebuiltOwnershipTest {
     private static final long STEP_MILLIS = 60_000;
+
+    /** Exceeds the time by which a period ends whose region was lost. */
+    private static final long SETTLING_MILLIS = 80 * STEP_MILLIS;
 
     private final CenterFixture center = new CenterFixture();
 
@@ -80,9 +84,40 @@ class RebuiltOwnershipTest {
         center.deliverAllItems();
 
         assertThat(isOwnedAt("north", stayMillis)).isTrue();
-        assertThat(isOwnedAt("north", center.nowMillis)).isFalse();
+        assertThat(isOwnedAt("north", center.nowMillis + SETTLING_MILLIS)).isFalse();
         center.importDevices("south", "", "d1");
         center.deliverAllItems();
+        assertOneOwnerThroughout();
+    }
+
+    @Test
+    void ownsTheTimeSinceAReenrollmentThatTheBackupsOfBothSitesLack() {
+        requestRelease("");
+        center.deliverAllItems();
+        List<SnapshotPart> backup = captureBackup();
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.importDevices("north", "", "d1");
+        center.deliverAllItems();
+
+        center.restoreCenter(centerBackup);
+        startRebuild(center.restoreCell("north", backup));
+        center.deliverAllItems();
+
+        assertOneOwnerThroughout();
+    }
+
+    /** The device would apply the rebuilt source's release, and then ignore the state of its owner. */
+    @Test
+    void numbersTheReleaseBelowTheOwnersStateIfARestoredCenterRepeatsIt() {
+        requestRelease("south");
+        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.deliverAllItems();
+        center.restoreCenter(centerBackup);
+
+        center.rebuildCell("north");
+
+        assertThat(center.getCell("north").getShadows().getEpoch(center.getCellIndex("north", "d1")))
+                .isLessThan(center.getCell("south").getShadows().getEpoch(center.getCellIndex("south", "d1")));
         assertOneOwnerThroughout();
     }
 
@@ -117,7 +152,7 @@ class RebuiltOwnershipTest {
     }
 
     private void assertOneOwnerThroughout() {
-        for (long millis = CenterFixture.START_MILLIS; millis <= center.nowMillis; millis += 1000) {
+        for (long millis = CenterFixture.START_MILLIS; millis <= center.nowMillis + SETTLING_MILLIS; millis += 1000) {
             assertThat(isOwnedAt("north", millis))
                     .as("north owns offset_ms=%d unless south does", millis - CenterFixture.START_MILLIS)
                     .isNotEqualTo(isOwnedAt("south", millis));

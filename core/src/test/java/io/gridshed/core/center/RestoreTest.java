@@ -231,7 +231,8 @@ class RestoreTest {
         restoreSites(backup, Set.of(CENTER));
 
         DeviceRegistry registry = fixture.getCell("south").getRegistry();
-        assertThat(registry.getFormerRegion(registry.findDeviceIndex("d0"), 0)).isEqualTo("north");
+        assertThat(registry.getOwnershipPeriods(registry.findDeviceIndex("d0")).findOwner(0))
+                .contains("north");
     }
 
     @Test
@@ -270,7 +271,7 @@ class RestoreTest {
         Backup backup = takeBackup();
         releaseDevice("d1", "south");
         fixture.deliverAllItems();
-        long moveMillis = fixture.nowMillis;
+        long moveMillis = fixture.nowMillis + CenterFixture.INTERVAL_SECONDS * 1000L;
         restoreSites(backup, Set.of(CENTER));
 
         fixture.rebuildCell("south");
@@ -278,7 +279,7 @@ class RestoreTest {
         DeviceRegistry registry = fixture.getCell("south").getRegistry();
         for (String deviceId : List.of("d0", "d1")) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
-            assertThat(registry.getFormerRegion(deviceIndex, 0)).isEqualTo("north");
+            assertThat(registry.getOwnershipPeriods(deviceIndex).findOwner(0)).contains("north");
             assertThat(registry.isOwnedAt(deviceIndex, moveMillis)).isTrue();
         }
     }

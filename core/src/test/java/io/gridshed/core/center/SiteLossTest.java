@@ -316,7 +316,7 @@ class SiteLossTest {
         center.deliverAllItems();
         List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
         moveDevice("returned", "south");
-        long awayMillis = center.nowMillis;
+        long awayMillis = center.nowMillis + HOUR_MILLIS / 2;
         moveDevice("returned", "north");
         moveDevice("adopted", "north");
 
@@ -326,7 +326,8 @@ class SiteLossTest {
         int deviceIndex = registry.findDeviceIndex("returned");
         assertThat(registry.isOwnedAt(deviceIndex, START_MILLIS)).isTrue();
         assertThat(registry.isOwnedAt(deviceIndex, awayMillis)).isFalse();
-        assertThat(registry.getFormerRegion(deviceIndex, awayMillis)).isEqualTo("south");
+        assertThat(registry.getOwnershipPeriods(deviceIndex).findOwner(awayMillis))
+                .contains("south");
         assertThat(registry.isOwnedAt(deviceIndex, center.nowMillis)).isTrue();
         assertThat(registry.isOwnedAt(registry.findDeviceIndex("adopted"), START_MILLIS))
                 .isFalse();
@@ -357,7 +358,7 @@ class SiteLossTest {
         center.importDevices("south", "", "d1");
         center.deliverAllItems();
 
-        assertThat(center.getCell("south").getRegistry().getLastAdoptionMillis(center.getCellIndex("south", "d1")))
+        assertThat(center.getCell("south").getRegistry().getOwnershipStartMillis(center.getCellIndex("south", "d1")))
                 .isEqualTo(removalMillis);
     }
 
@@ -376,8 +377,9 @@ class SiteLossTest {
         assertThat(getShadowEpoch("north")).isStrictlyBetween(lostEpoch, getShadowEpoch("west"));
         assertThat(center.getCell("north")
                         .getRegistry()
-                        .getFormerRegion(center.getCellIndex("north", "d1"), START_MILLIS))
-                .isEqualTo("south");
+                        .getOwnershipPeriods(center.getCellIndex("north", "d1"))
+                        .findOwner(START_MILLIS))
+                .contains("south");
         moveDevice("d1", "north");
         assertThat(getShadowEpoch("north")).isGreaterThan(getShadowEpoch("west"));
     }
@@ -398,7 +400,7 @@ class SiteLossTest {
         assertThat(center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1")))
                 .isEqualTo(center.getCell("south")
                         .getRegistry()
-                        .getLastAdoptionMillis(center.getCellIndex("south", "d1")));
+                        .getOwnershipStartMillis(center.getCellIndex("south", "d1")));
         assertThat(getShadowEpoch("north")).isStrictlyBetween(0L, getShadowEpoch("south"));
     }
 

@@ -55,7 +55,7 @@ class OfflineUsageTest {
     void countsTheRestOfAMovedDeviceFromItsConfirmationInTheNewRegion() {
         north.startEvent("E1", 0);
         moveDevice(north, south, 3);
-        south.advanceBy(Duration.ofMinutes(5));
+        south.advanceTo(START_MILLIS + 5 * MINUTE_MILLIS);
         south.confirmReleases(0);
 
         assertThat(findEligibleDevices(south, REST_MILLIS + 5 * MINUTE_MILLIS - 1))
@@ -214,6 +214,7 @@ class OfflineUsageTest {
         destination.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
                 .setEpoch(epoch)
                 .addRecords(UsageWaivers.removeWaivedCharges(source.state, record))));
+        destination.advanceTo(Math.max(destination.nowMillis, record.getTransferMillis()));
     }
 
     private static RoaringBitmap findEligibleDevices(RegionFixture region, long elapsedMillis) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.FinishRebuild;
@@ -19,6 +20,9 @@ import io.gridshed.protocol.message.ComfortLimit;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class OwnershipTest {
     private final RegionFixture source = createRegion(5, 3);
@@ -87,6 +91,7 @@ class OwnershipTest {
 
         List<TransferRecord> records = releaseDevices(source, "south", "d0", "d1", "d2");
         adoptDevices(destination, 6, records);
+        destination.advanceTo(records.getFirst().getTransferMillis());
         destination.startEvent("E2", 0, 1, 2);
 
         assertThat(source.getCurtailedDevices()).isEmpty();
@@ -117,20 +122,57 @@ class OwnershipTest {
         assertThat(releaseDevices(source, "south", "d0")).hasSize(1).isEqualTo(records);
     }
 
-    @Test
-    void givesEachIntervalToOneOwnerAcrossMoveAndReturn() {
-        source.nowMillis = START_MILLIS + 100;
-        adoptDevices(destination, 6, releaseDevices(source, "south", "d0"));
-        destination.nowMillis = START_MILLIS + 200;
-        adoptDevices(source, 7, releaseDevices(destination, "north", "d0"));
+    @ParameterizedTest
+    @CsvSource({"true, 60", "false, 960"})
+    void endsThePeriodAtTheFirstBoundaryAfterTheLastPossibleCurtailment(boolean isConfirmed, int endSeconds) {
+        source.intervalSeconds = 60;
+        source.confirmsDepartures = isConfirmed;
+        source.startEvent("E1", 0);
+        source.advanceBy(Duration.ofSeconds(10));
 
-        for (long offsetMillis : new long[] {-1000, 99, 100, 199, 200, 1000}) {
-            boolean isAway = offsetMillis >= 100 && offsetMillis < 200;
-            assertThat(source.state.getRegistry().isOwnedAt(0, START_MILLIS + offsetMillis))
-                    .isEqualTo(!isAway);
-            assertThat(destination.state.getRegistry().isOwnedAt(0, START_MILLIS + offsetMillis))
-                    .isEqualTo(isAway);
-        }
+        assertThat(releaseDevices(source, "south", "d0", "d1"))
+                .extracting(TransferRecord::getTransferMillis)
+                .containsExactly(START_MILLIS + endSeconds * 1000L, START_MILLIS + 60_000);
+    }
+
+    @Test
+    void selectsAnAdoptedDeviceOnlyFromTheStartOfItsPeriod() {
+        List<TransferRecord> records = releaseDevices(source, "south", "d0");
+        adoptDevices(destination, 6, records);
+        destination.advanceTo(records.getFirst().getTransferMillis() - 1);
+        destination.startEvent("E1", 0);
+        assertThat(destination.getCurtailedDevices()).isEmpty();
+
+        destination.advanceBy(Duration.ofMillis(1));
+        assertThat(destination.addDevices("E1", 0).getAddedCount()).isOne();
+    }
+
+    @Test
+    void takesNoLaterReadingUntilAnEndThatFollowsTheReleaseIsCommitted() {
+        long staleIndex = source.state.getAppliedIndex();
+        source.applyEntry(entry -> entry.getRegistryChangeBuilder()
+                .setCenterSequence(++source.centerSequence)
+                .getReleaseDevicesBuilder()
+                .addDeviceIds("d0"));
+        DeviceRegistry registry = source.state.getRegistry();
+
+        closePeriod(staleIndex, START_MILLIS + 60_000);
+        assertThat(registry.getOwnershipEndMillis(0)).isEqualTo(START_MILLIS);
+
+        closePeriod(staleIndex + 1, START_MILLIS + 120_000);
+        closePeriod(staleIndex + 1, START_MILLIS + 180_000);
+        assertThat(registry.getOwnershipEndMillis(0))
+                .isEqualTo(START_MILLIS + 120_000)
+                .isEqualTo(registry.findTransferRecord(0).orElseThrow().getTransferMillis());
+    }
+
+    @Test
+    void renumbersAnOwnedDeviceThatIsAdoptedAgainUnderAHigherEpoch() {
+        List<TransferRecord> records = releaseDevices(source, "south", "d0");
+        adoptDevices(destination, 6, records);
+        adoptDevices(destination, 8, records);
+
+        assertThat(destination.getDesiredState(0).sequenceNumber().epoch()).isEqualTo(8);
     }
 
     @Test
@@ -157,6 +199,14 @@ class OwnershipTest {
         assertThat(source.addDevices("E1", 1).getRejection()).isEqualTo(Rejection.REJECTION_REBUILDING);
         source.applyChange(change -> change.setFinishRebuild(FinishRebuild.getDefaultInstance()));
         assertThat(source.addDevices("E1", 1).getAddedCount()).isEqualTo(1);
+    }
+
+    private void closePeriod(long observedLogIndex, long endMillis) {
+        source.applyEntry(entry -> entry.getCloseOwnershipBuilder()
+                .setObservedLogIndex(observedLogIndex)
+                .addCohortsBuilder()
+                .setEndMillis(endMillis)
+                .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(0))));
     }
 
     private static List<TransferRecord> releaseDevices(

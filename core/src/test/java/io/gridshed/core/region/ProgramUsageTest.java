@@ -193,7 +193,7 @@ class ProgramUsageTest {
         south.deliverEvent(createSpec("E1", 2));
         south.addDevices("E1", 0);
 
-        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
+        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(south.nowMillis + LIMIT_MILLIS);
     }
 
     @Test
@@ -299,6 +299,7 @@ class ProgramUsageTest {
         south.advanceTo(north.nowMillis);
         south.applyChange(change ->
                 change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addAllRecords(records)));
+        south.advanceTo(records.getFirst().getTransferMillis());
     }
 
     private void putSeasonStart(long startMillis) {

@@ -5,11 +5,12 @@ import static io.gridshed.core.region.RegionFixture.createEpoch;
 import static io.gridshed.core.region.RegionFixture.createExemption;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.CloseOwnershipEntry;
 import io.gridshed.core.region.proto.ControlEntry;
-import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventScope;
@@ -28,8 +29,8 @@ import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.RevokeTokens;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.TransferRecord;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -39,7 +40,7 @@ final class RandomEntries {
 
     private final Random random;
     private final RegionFixture region;
-    private final List<TransferRecord> transferRecords = new ArrayList<>();
+
     private int firstEventNumber;
 
     RandomEntries(Random random, RegionFixture region) {
@@ -55,7 +56,13 @@ final class RandomEntries {
             case 0, 1 -> entry.setEventSpec(drawSpec());
             case 2, 3 ->
                 entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(random.nextInt(30) == 0));
-            case 4 -> entry.setLocalOptOuts(drawOptOuts());
+            case 4 -> {
+                if (random.nextInt(3) == 0) {
+                    entry.setCloseOwnership(createClose());
+                } else {
+                    entry.setLocalOptOuts(drawOptOuts());
+                }
+            }
             case 5 -> entry.setRegistryChange(drawRegistryChange());
             case 6 -> entry.setRegistryChange(random.nextBoolean() ? drawRegistryChange() : drawBatch());
             case 7 -> entry.setLocalAction(drawLocalAction());
@@ -64,8 +71,8 @@ final class RandomEntries {
         return entry.build();
     }
 
-    void recordResult(ControlResult result) {
-        transferRecords.addAll(result.getTransferRecordsList());
+    /** Call it after each applied entry. */
+    void observeState() {
         if (region.state
                         .findEvent("E" + firstEventNumber)
                         .filter(event -> !event.isRunning())
@@ -112,6 +119,25 @@ final class RandomEntries {
         return optOuts;
     }
 
+    private CloseOwnershipEntry.Builder createClose() {
+        return CloseOwnershipEntry.newBuilder()
+                .setObservedLogIndex(region.state.getAppliedIndex())
+                .addCohorts(CloseOwnershipEntry.Cohort.newBuilder()
+                        .setEndMillis(region.nowMillis)
+                        .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(
+                                0, region.state.getRegistry().getDeviceCount()))));
+    }
+
+    private List<TransferRecord> listAdoptableRecords() {
+        return region.streamDeviceIndexes()
+                .mapToObj(region.state.getRegistry()::findTransferRecord)
+                .flatMap(Optional::stream)
+                .map(record -> record.toBuilder()
+                        .setOwnership(RegionFixture.createAdoptedList(record.getTransferMillis()))
+                        .build())
+                .toList();
+    }
+
     private RegistryChange.Builder drawRegistryChange() {
         RegistryChange.Builder change = RegistryChange.newBuilder().setCenterSequence(++region.centerSequence);
         long newEpoch = region.state.getEpoch() + 1;
@@ -123,7 +149,7 @@ final class RandomEntries {
             case 1 -> change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(drawDeviceId()));
             case 2 ->
                 change.setAdoptDevices(
-                        AdoptDevices.newBuilder().setEpoch(newEpoch).addAllRecords(transferRecords.reversed()));
+                        AdoptDevices.newBuilder().setEpoch(newEpoch).addAllRecords(listAdoptableRecords()));
             case 3 ->
                 change.setPutProgram(Program.newBuilder()
                         .setName("standard")

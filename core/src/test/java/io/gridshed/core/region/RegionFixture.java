@@ -15,6 +15,8 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
+import io.gridshed.core.region.proto.OwnershipList;
+import io.gridshed.core.region.proto.OwnershipPeriod;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
@@ -37,6 +39,11 @@ final class RegionFixture {
     final RegionStateMachine state = new RegionStateMachine();
     long nowMillis = START_MILLIS;
     long centerSequence;
+
+    /** Whether a moved or removed device confirms its release before its ownership period gets an end. */
+    boolean confirmsDepartures = true;
+
+    int intervalSeconds = 1;
 
     /** Enrolls the devices {@code d0} to {@code d<deviceCount - 1>}, whose indexes equal their numbers. */
     static RegionFixture createRegion(long epoch, int deviceCount) {
@@ -89,7 +96,21 @@ final class RegionFixture {
     ControlResult applyChange(Consumer<RegistryChange.Builder> setContent) {
         RegistryChange.Builder change = RegistryChange.newBuilder().setCenterSequence(++centerSequence);
         setContent.accept(change);
-        return applyEntry(entry -> entry.setRegistryChange(change));
+        ControlResult result = applyEntry(entry -> entry.setRegistryChange(change));
+        var ends = new OwnershipEnds(state, change.build());
+        ends.planEntry(devices -> confirmsDepartures ? devices : new RoaringBitmap(), () -> nowMillis, intervalSeconds)
+                .ifPresent(close -> applyEntry(entry -> entry.setCloseOwnership(close)));
+        ControlResult.Builder answer = ends.addTransferRecords(result).toBuilder();
+        answer.getTransferRecordsBuilderList()
+                .forEach(record -> record.setOwnership(createAdoptedList(record.getTransferMillis())));
+        return answer.build();
+    }
+
+    /** Returns the periods of a device that another region has owned until {@code startMillis}. */
+    static OwnershipList.Builder createAdoptedList(long startMillis) {
+        return OwnershipList.newBuilder()
+                .addPeriods(OwnershipPeriod.newBuilder().setRegion("source"))
+                .addPeriods(OwnershipPeriod.newBuilder().setStartMillis(startMillis));
     }
 
     @CanIgnoreReturnValue

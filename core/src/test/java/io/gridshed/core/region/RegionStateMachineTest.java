@@ -38,7 +38,8 @@ class RegionStateMachineTest {
             List<DesiredState> before = region.getDesiredStates();
             ControlEntry entry = entries.drawEntry();
 
-            entries.recordResult(region.state.applyEntry(region.state.getAppliedIndex() + 1, entry));
+            region.state.applyEntry(region.state.getAppliedIndex() + 1, entry);
+            entries.observeState();
 
             for (int deviceIndex = 0; deviceIndex < before.size(); deviceIndex++) {
                 DesiredState desired = region.getDesiredState(deviceIndex);
@@ -60,7 +61,8 @@ class RegionStateMachineTest {
         RegionFixture region = createRegion(1, RandomEntries.DEVICE_COUNT);
         var entries = new RandomEntries(random, region);
         for (int entryNumber = random.nextInt(ENTRY_COUNT); entryNumber > 0; entryNumber--) {
-            entries.recordResult(region.state.applyEntry(region.state.getAppliedIndex() + 1, entries.drawEntry()));
+            region.state.applyEntry(region.state.getAppliedIndex() + 1, entries.drawEntry());
+            entries.observeState();
         }
         Stream<SnapshotPart> snapshot = region.state.captureSnapshot();
         List<ControlEntry> laterEntries = new ArrayList<>();

@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.AdoptDevices;
@@ -24,8 +22,6 @@ import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.Reading;
-import io.gridshed.protocol.message.SequenceNumber;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -35,7 +31,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
@@ -72,9 +67,7 @@ class ResultParticipantsTest {
     @Test
     void creditsNoIntervalAfterAMove() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(4) + 1);
-        region.applyChange(change -> change.setReleaseDevices(
-                ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
+        releaseFromSource(region, toMillis(4) + 1);
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
     }
@@ -82,65 +75,13 @@ class ResultParticipantsTest {
     @Test
     void creditsADeviceThatStaysCurtailedAfterItWasMovedOffline() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(4) + 1);
-        region.applyChange(change -> change.setReleaseDevices(
-                ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
-        reportStatus(0, 10, getAssignmentIndex("A"), 60);
-        // The destination marks the readings that it forwards. A lagging node may have stored others, which the
-        // destination credits.
-        Reading forwarded =
-                ReadingMarkers.markFormerOwner(new Reading(0, 0, 60, new SequenceNumber(0, 0)), toMillis(4));
-        reportStatus(5, 9, forwarded.appliedSequenceNumber().index(), 60);
+        region.confirmsDepartures = false;
+        releaseFromSource(region, toMillis(4) + 1);
 
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
     }
 
     @Test
-    void creditsTheIntervalOfAMoveInWhichOnlyTheNewRegionCurtails() {
-        adoptDevice(releaseFromSource(createSource(), toMillis(4) + 1));
-        startEvent(createTimedSpec("A", 4, 7));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
-    }
-
-    /** The source's event has the device from minute {@code startMinute} to {@code endMinute}. The move is in minute 4. */
-    @ParameterizedTest
-    @CsvSource({"0, 4, false", "0, 5, true", "4, 9, true", "5, 9, false"})
-    void leavesTheIntervalOfAMoveToASourceThatMayPayForIt(int startMinute, int endMinute, boolean isClaimed) {
-        RegionFixture source = createSource();
-        source.deliverEvent(createTimedSpec("S", startMinute, endMinute));
-        source.applyRound(source.planRound("S", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
-                .setNotBeforeMillis(toMillis(startMinute)));
-        adoptDevice(releaseFromSource(source, toMillis(4) + 1));
-        startEvent(createTimedSpec("A", 4, 7));
-
-        assertThat(listCreditedMinutes("A").contains(4)).isEqualTo(!isClaimed);
-        assertThat(MovedReadings.isCeded(source.state.getRegistry(), 0, toMillis(4), toMillis(5)))
-                .isEqualTo(!isClaimed);
-    }
-
-    /** The source's event releases the device in minute 2, and runs on. */
-    @Test
-    @ExpectedToFail(
-            value = "A running event of the source claims the interval of a move, also without curtailing in it",
-            withExceptions = AssertionError.class)
-    void creditsTheIntervalOfAMoveToTheNewRegionWhileTheFormerEventRuns() {
-        RegionFixture source = createSource();
-        source.deliverEvent(createTimedSpec("S", 0, 9));
-        source.addDevices("S", 0);
-        source.advanceTo(toMillis(2));
-        source.releaseDevices("S", 0);
-        source.confirmReleases(0);
-        adoptDevice(releaseFromSource(source, toMillis(4) + 1));
-        startEvent(createTimedSpec("A", 4, 7));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A source cedes the interval of a move in a ramp, also if no region takes it over",
-            withExceptions = AssertionError.class)
     void reportsTheRampOutInTheIntervalOfAMove() {
         startEvent(createTimedSpec("A", 0, 4).setRestoreWindowMillis(300_000));
         releaseFromSource(region, toMillis(4) + 1);
@@ -148,98 +89,17 @@ class ResultParticipantsTest {
         assertThat(getParticipant("A").excludedIntervals()).noneMatch(range -> range.countIntervalsWithin(4, 5) > 0);
     }
 
-    /** The region in between may have paid for minute 4, so a reading of it here must not count. */
     @Test
-    void creditsNoCededIntervalAfterTheDeviceHasReturned() {
-        region.deliverEvent(createTimedSpec("A", 0, 10));
+    void creditsNoIntervalBeforeThePeriodOfAnAdoptedDevice() {
+        region.deliverEvent(createTimedSpec("A", 0, 8));
         region.addDevices("A", 1);
         TransferRecord record = releaseFromSource(region, toMillis(4) + 1);
-        adoptDevice(record.toBuilder().setTransferMillis(toMillis(7)).build());
+        region.applyChange(change ->
+                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(5).addRecords(record)));
+        region.advanceTo(toMillis(5));
         region.addDevices("A", 0);
-        reportStatus(0, 10, 0, 0);
 
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 7, 8, 9);
-    }
-
-    /** The first region's event has the device from {@code startSecond} to {@code endMinute}. Both moves are in minute 4. */
-    @ParameterizedTest
-    @CsvSource({"0, 5", "240, 9", "270, 9"})
-    void takesOverNoIntervalWithTwoMovesThatTheFirstRegionClaims(int startSecond, int endMinute) {
-        RegionFixture first = createSource();
-        long startMillis = START_MILLIS + startSecond * 1000L;
-        first.deliverEvent(createTimedSpec("S", 0, endMinute).setStartMillis(startMillis));
-        first.applyRound(first.planRound("S", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
-                .setNotBeforeMillis(startMillis));
-        // Without a lease, only the first region's claim covers the interval.
-        curtailAfterSecondMoveInMinute4(releaseFromSource(first, toMillis(4) + 1).toBuilder()
-                .clearLastReleaseMillis()
-                .build());
-
-        assertThat(MovedReadings.isCeded(first.state.getRegistry(), 0, toMillis(4), toMillis(5)))
-                .isFalse();
-        assertThat(listCreditedMinutes("A")).containsExactly(5, 6);
-    }
-
-    @Test
-    void takesOverNoIntervalWithTwoMovesOfWhichTheFirstHasNoHandover() {
-        curtailAfterSecondMoveInMinute4(releaseFromSource(createSource(), toMillis(4) + 1).toBuilder()
-                .clearHandover()
-                .build());
-
-        assertThat(listCreditedMinutes("A")).containsExactly(5, 6);
-    }
-
-    @Test
-    void creditsAnIntervalWithTwoMovesInWhichOnlyTheLastRegionCurtails() {
-        RegionFixture first = createSource();
-        curtailAfterSecondMoveInMinute4(releaseFromSource(first, toMillis(4) + 1));
-
-        assertThat(MovedReadings.isCeded(first.state.getRegistry(), 0, toMillis(4), toMillis(5)))
-                .isTrue();
-        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only the first and the last owner of an interval can pay for it",
-            withExceptions = AssertionError.class)
-    void creditsAnIntervalWithTwoMovesInWhichOnlyTheSecondRegionCurtails() {
-        adoptDevice(releaseFromSource(createSource(), toMillis(4) + 1));
-        startEvent(createTimedSpec("A", 4, 7));
-        releaseFromSource(region, toMillis(4) + 50_000);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(4);
-    }
-
-    private void curtailAfterSecondMoveInMinute4(TransferRecord firstMove) {
-        RegionFixture second = RegionFixture.createRegion(2, 0);
-        second.applyChange(change ->
-                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(3).addRecords(firstMove)));
-        adoptDevice(releaseFromSource(second, toMillis(4) + 2));
-        startEvent(createTimedSpec("A", 4, 7));
-    }
-
-    /** The former region may hold these readings too, so an import or a correction here must not be credited. */
-    @Test
-    void creditsNoIntervalBetweenAnAdoptionAndTheFirstSelection() {
-        adoptDeviceAt(toMillis(1));
-        region.deliverEvent(createTimedSpec("A", 1, 6));
-        region.addDevices("A", 1);
-        region.advanceTo(toMillis(3) + 1);
-        region.addDevices("A", 0);
-        reportStatus(1, 6, 0, 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(3, 4, 5);
-    }
-
-    @Test
-    void expectsNoReadingOfAnAdoptedControlThatItsFormerRegionMayHold() {
-        adoptDeviceAt(toMillis(1));
-        region.deliverEvent(createTimedSpec("A", 1, 20));
-        startSurveyedEvent("A", 4, 1);
-        reportStatus(4, 10, region.state.getAppliedIndex(), 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6, 7, 8, 9, 16, 17, 18, 19);
+        assertThat(listCreditedMinutes("A")).containsExactly(5, 6, 7);
     }
 
     @ParameterizedTest
@@ -575,33 +435,12 @@ class ResultParticipantsTest {
         assertThat(getParticipant("B").homeId()).isEqualTo("third");
     }
 
-    private void adoptDeviceAt(long timeMillis) {
-        TransferRecord record = region.applyChange(change -> change.setReleaseDevices(
-                        ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")))
-                .getTransferRecords(0);
-        region.advanceTo(timeMillis);
-        region.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
-                .setEpoch(5)
-                .addRecords(record.toBuilder().setTransferMillis(timeMillis))));
-    }
-
-    /** Moves device 0 out of the tested region, and returns another region that owns it. */
-    private RegionFixture createSource() {
-        releaseFromSource(region, START_MILLIS);
-        return RegionFixture.createRegion(1, 1);
-    }
-
     private static TransferRecord releaseFromSource(RegionFixture source, long timeMillis) {
+        source.intervalSeconds = 60;
         source.advanceTo(timeMillis);
         return source.applyChange(change -> change.setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")))
                 .getTransferRecords(0);
-    }
-
-    private void adoptDevice(TransferRecord record) {
-        region.advanceTo(record.getTransferMillis());
-        region.applyChange(change ->
-                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(5).addRecords(record)));
     }
 
     /** Enrolls or updates ten devices, whose feeder and substation have the same name. */

@@ -8,9 +8,9 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.OptOutReports;
+import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -27,7 +27,6 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ResetTimeEntry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
@@ -286,25 +285,24 @@ public final class ControlLog implements ControlPlane {
     }
 
     /**
-     * Returns {@code result} with {@code release_confirmed_millis} in the transfer records of the devices that have confirmed their release.
-     * Their later readings need not come back to this region. Call it when the release is in effect; it blocks.
+     * Ends the ownership periods of the devices that {@code change} has released, and returns {@code result} with their transfer records.
+     * Call it when the release is in effect; it blocks.
      */
-    ControlResult addConfirmations(ControlResult result) {
-        long minReleaseMillis = getRegionTimeMillis() - ReadingMarkers.MAX_LEASE_MILLIS;
-        RoaringBitmap confirmed =
-                observations.filterConfirmedDevices(findDevices(result.getTransferRecordsList().stream()
-                        .filter(record -> record.getLastReleaseMillis() > minReleaseMillis)
-                        .map(record -> record.getDevice().getDeviceId())
-                        .toList()));
-        long confirmedMillis = getRegionTimeMillis();
-        ControlResult.Builder dated = result.toBuilder();
-        for (TransferRecord.Builder record : dated.getTransferRecordsBuilderList()) {
-            if (confirmed.contains(
-                    state.getRegistry().findDeviceIndex(record.getDevice().getDeviceId()))) {
-                record.setReleaseConfirmedMillis(confirmedMillis);
-            }
+    ControlResult closeOwnership(RegistryChange change, ControlResult result, int intervalSeconds) {
+        if (result.getRejection() != Rejection.REJECTION_NONE) {
+            return result;
         }
-        return dated.build();
+        var ends = new OwnershipEnds(state, change);
+        ends.planEntry(observations::filterConfirmedDevices, this::getRegionTimeMillis, intervalSeconds)
+                .ifPresent(close -> {
+                    // An end never changes, so one from a clock that is far ahead would keep the devices out of all
+                    // events.
+                    if (!isClockConfirmed()) {
+                        throw new LogUnavailableException("No other site has confirmed this region's time");
+                    }
+                    appendEntry(entry -> entry.setCloseOwnership(close)).join();
+                });
+        return ends.addTransferRecords(result);
     }
 
     /** Fetches the confirmations that acknowledgements await. It blocks. */

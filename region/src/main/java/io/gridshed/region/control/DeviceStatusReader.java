@@ -240,7 +240,7 @@ public final class DeviceStatusReader {
         long rebuildMillis = state.getHeader().getLogGapsList().stream()
                 .mapToLong(gap -> gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis())
                 .reduce(0, Math::max);
-        long adoptionMillis = state.getRegistry().getLastAdoptionMillis(deviceIndex);
+        long adoptionMillis = state.getRegistry().getOwnershipStartMillis(deviceIndex);
         long takeoverMillis = Math.max(rebuildMillis, adoptionMillis);
         long endMillis = takeoverMillis + MAX_LEASE_MILLIS;
         boolean isReplaced = hasConfirmedCommand(deviceIndex, observation)

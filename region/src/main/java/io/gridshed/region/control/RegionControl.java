@@ -47,6 +47,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final ZoneId timeZone;
     private final TaskRunner tasks;
     private final RandomGenerator random;
+    private final int readingIntervalSeconds;
     private volatile @Nullable UnreachedPeriod unreachedPeriod;
 
     private RegionControl(
@@ -64,6 +65,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         timeZone = context.config().getRegion(context.node().site()).timeZone();
         tasks = context.createTaskRunner();
         random = context.runtime().getRandom();
+        readingIntervalSeconds = context.config().readingIntervalS();
     }
 
     /**
@@ -88,7 +90,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     /** Returns the services for the node's RPC server. */
     public List<BindableService> createServices(CapacityQuoter quoter) {
         return List.of(
-                new RegionControlRpcService(control, statusReader, quoter, random),
+                new RegionControlRpcService(control, statusReader, quoter, random, readingIntervalSeconds),
                 synchronizer,
                 new RoundService(state, log::readBarrier));
     }

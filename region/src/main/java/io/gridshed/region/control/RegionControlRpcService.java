@@ -45,6 +45,7 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private final StatusReader statusReader;
     private final CapacityQuoter quoter;
     private final RandomGenerator random;
+    private final int readingIntervalSeconds;
     private final ScanLimit previews = new ScanLimit("previews", 1, 8);
     /** A read of a small event mostly waits for the other nodes. */
     private final ScanLimit eventReads = new ScanLimit("event reads", 4, 256);
@@ -53,12 +54,17 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             new SharedReads<>(request -> eventReads.runScan(() -> readEventStatus(request)));
 
     public RegionControlRpcService(
-            ControlLog control, StatusReader statusReader, CapacityQuoter quoter, RandomGenerator random) {
+            ControlLog control,
+            StatusReader statusReader,
+            CapacityQuoter quoter,
+            RandomGenerator random,
+            int readingIntervalSeconds) {
         this.control = control;
         this.state = control.getState();
         this.statusReader = statusReader;
         this.quoter = quoter;
         this.random = random;
+        this.readingIntervalSeconds = readingIntervalSeconds;
     }
 
     @Override
@@ -112,8 +118,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(
                 observer,
-                () -> control.addConfirmations(
-                        control.applyWaivers(control.applyRegistryChange(change).join())));
+                () -> control.applyWaivers(control.closeOwnership(
+                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds)));
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.gridshed.region.readings;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
@@ -18,10 +17,10 @@ import io.grpc.stub.StreamObserver;
 /** Takes readings from the {@link ReadingForwarder} of another region. Calls block; they run on virtual threads. */
 public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
     private final ControlPlane control;
-    private final OwnerRoutingSink sink;
+    private final ReadingSink sink;
 
-    /** @param sink routes by owner, since the device may have come to this region from yet another one */
-    public ForwardedReadingService(ControlPlane control, OwnerRoutingSink sink) {
+    /** @param sink stores locally, so no reading is forwarded twice */
+    public ForwardedReadingService(ControlPlane control, ReadingSink sink) {
         this.control = control;
         this.sink = sink;
     }
@@ -51,47 +50,17 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
             if (sink.findRejection(chunk) == UploadRejection.EXPIRED) {
                 continue;
             }
-            if (deviceIndex != DeviceIdTable.NOT_FOUND && isTakenOver(deviceIndex, chunk)) {
-                batch.addChunk(deviceIndex, chunk);
-            } else if (deviceIndex == DeviceIdTable.NOT_FOUND
-                    || wouldCirculate(
-                            deviceIndex,
-                            ReadingMarkers.getOwnershipMillis(chunk.toReadings().getLast()),
-                            forwarded.getAdoptionMillis(),
-                            request.getSenderRegion())) {
-                reply.addUnknownChunkIndexes(chunkIndex);
-            } else if (sink.hasCapacityFor(deviceIndex, chunk)) {
+            if (deviceIndex != DeviceIdTable.NOT_FOUND
+                    && registry.mayStoreReadings(
+                            deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getLastIntervalStartMillis())) {
                 batch.addChunk(deviceIndex, chunk);
             } else {
-                throw new LogUnavailableException(
-                        "The outbox for an earlier owner of device_id=" + forwarded.getDeviceId() + " is full");
+                reply.addRefusedChunkIndexes(chunkIndex);
             }
         }
         if (!batch.isEmpty()) {
-            sink.submitToOwners(batch, ReadingSink.Priority.BACKLOG).join();
+            sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
         }
         return reply.build();
-    }
-
-    /** Returns whether {@code chunk} has only the reading of a move's interval that this region credits. */
-    private boolean isTakenOver(int deviceIndex, ReadingChunk chunk) {
-        return chunk.getReadingCount() == 1
-                && new ReadingOwnership(control.getState())
-                        .isTakenOver(deviceIndex, chunk.getFirstIntervalStartMillis(), chunk.getEndMillis());
-    }
-
-    /**
-     * Returns whether passing a reading on would lead to no earlier owner. A rebuilt cell knows only its later adoptions,
-     * which may be from the sender or, after a removal, from the region itself.
-     */
-    private boolean wouldCirculate(int deviceIndex, long timeMillis, long senderAdoptionMillis, String senderRegion) {
-        DeviceRegistry registry = control.getState().getRegistry();
-        long adoptionMillis = registry.getNextAdoptionMillis(deviceIndex, timeMillis);
-        // A sender without a later adoption has copied a ceded interval. This region's adoption may still be pending.
-        return (senderAdoptionMillis == 0 && !registry.isOwnedAt(deviceIndex, timeMillis))
-                || adoptionMillis > senderAdoptionMillis
-                || (adoptionMillis != 0
-                        && adoptionMillis == senderAdoptionMillis
-                        && registry.getFormerRegion(deviceIndex, timeMillis).equals(senderRegion));
     }
 }

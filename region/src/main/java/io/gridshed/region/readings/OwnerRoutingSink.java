@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
@@ -30,11 +31,9 @@ public final class OwnerRoutingSink implements ReadingSink {
     /** Half holds the full buffers of 175,000 devices, and half holds {@linkplain OutboxReferences references} to 13M chunks. */
     static final long DEFAULT_OUTBOX_CAPACITY_BYTES = 256L << 20;
 
-    private static final String LOCAL_REGION = "";
-
     private final ReadingSink localSink;
     private final DeviceRegistry registry;
-    private final ReadingOwnership ownership;
+
     private final EntryAppender log;
     private final LongSupplier outboxSizeBytes;
     private final long outboxCapacityBytes;
@@ -47,7 +46,7 @@ public final class OwnerRoutingSink implements ReadingSink {
             long outboxCapacityBytes) {
         this.localSink = localSink;
         registry = state.getRegistry();
-        ownership = new ReadingOwnership(state);
+
         this.log = log;
         this.outboxSizeBytes = outboxSizeBytes;
         this.outboxCapacityBytes = outboxCapacityBytes;
@@ -66,7 +65,7 @@ public final class OwnerRoutingSink implements ReadingSink {
     @Override
     public boolean hasCapacityFor(int deviceIndex, ChunkView chunk) {
         return outboxSizeBytes.getAsLong() < outboxCapacityBytes
-                || !precedesAdoption(deviceIndex, chunk.getFirstIntervalStartMillis());
+                || !precedesLastPeriod(deviceIndex, chunk.getFirstIntervalStartMillis());
     }
 
     @Override
@@ -76,74 +75,31 @@ public final class OwnerRoutingSink implements ReadingSink {
 
     @Override
     public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
-        ListMultimap<String, ReadingBatch> copies = collectCededReadings(batch);
-        return copies.isEmpty()
-                ? submitToOwners(batch, priority)
-                : CompletableFuture.allOf(submitToOwners(batch, priority), addCopies(copies, priority));
-    }
 
-    /**
-     * Commits a copy of each reading of a ceded interval to the outbox. Only the destination of the move knows whether it has taken
-     * the interval over. This region credits no ceded interval, so the copy cannot cause a second payment.
-     */
-    CompletableFuture<Void> copyCededReadings(ReadingBatch batch) {
-        return addCopies(collectCededReadings(batch), Priority.BACKLOG);
-    }
-
-    private CompletableFuture<Void> addCopies(ListMultimap<String, ReadingBatch> copies, Priority priority) {
-        return CompletableFuture.allOf(copies.entries().stream()
-                .map(copy -> addToOutbox(copy.getKey(), copy.getValue(), priority))
-                .toArray(CompletableFuture<?>[]::new));
-    }
-
-    private ListMultimap<String, ReadingBatch> collectCededReadings(ReadingBatch batch) {
-        ListMultimap<String, ReadingBatch> copies = ArrayListMultimap.create();
-        var cursor = new ReadingCursor();
-        batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
-            if (registry.isOwned(deviceIndex)
-                    && !precedesAdoption(
-                            deviceIndex, cursor.openChunk(bytes, offset, length).getFirstIntervalStartMillis())) {
-                return;
-            }
-            ReadingChunk chunk = ReadingChunk.parseChunk(bytes, offset, length);
-            for (Reading reading : chunk.toReadings()) {
-                long startMillis = reading.intervalStartMillis();
-                String region = ownership.findCededRegion(
-                        deviceIndex, startMillis, startMillis + chunk.getIntervalSeconds() * 1000L);
-                if (!region.isEmpty()) {
-                    ReadingChunk.encodeAll(chunk.getIntervalSeconds(), List.of(reading))
-                            .forEach(copy -> addChunk(copies.get(region), deviceIndex, copy));
-                }
-            }
-        });
-        return copies;
-    }
-
-    /** Like {@link #submitBatch}, but sends nothing to a later owner, so a forwarded reading cannot circulate. */
-    CompletableFuture<Void> submitToOwners(ReadingBatch batch, Priority priority) {
         if (!needsRouting(batch)) {
             return localSink.submitBatch(batch, priority);
         }
         List<CompletableFuture<?>> commits = new ArrayList<>();
         splitByRegion(batch)
                 .forEach((region, part) -> commits.add(
-                        region.equals(LOCAL_REGION)
+                        region.equals(OwnershipPeriods.LOCAL_REGION)
                                 ? localSink.submitBatch(part, priority)
                                 : addToOutbox(region, part, priority)));
         return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns false if all readings of {@code batch} belong to this region. */
-    boolean needsRouting(ReadingBatch batch) {
+    private boolean needsRouting(ReadingBatch batch) {
         var cursor = new ReadingCursor();
         boolean[] isFound = {false};
-        batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= ownership.mayBelongToFormerRegion(
+        batch.forEachChunk((deviceIndex, bytes, offset, length) -> isFound[0] |= precedesLastPeriod(
                 deviceIndex, cursor.openChunk(bytes, offset, length).getFirstIntervalStartMillis()));
         return isFound[0];
     }
 
-    private boolean precedesAdoption(int deviceIndex, long timeMillis) {
-        return timeMillis < registry.getLastAdoptionMillis(deviceIndex);
+    /** The last period of a cell's list is its own. */
+    private boolean precedesLastPeriod(int deviceIndex, long timeMillis) {
+        return timeMillis < registry.getOwnershipStartMillis(deviceIndex);
     }
 
     /** A split chunk needs more bytes, so one region may get several batches. */
@@ -151,14 +107,15 @@ public final class OwnerRoutingSink implements ReadingSink {
         ListMultimap<String, ReadingBatch> parts = ArrayListMultimap.create();
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> {
             ReadingChunk chunk = ReadingChunk.parseChunk(bytes, offset, length);
-            if (!ownership.mayBelongToFormerRegion(deviceIndex, chunk.getFirstIntervalStartMillis())) {
-                addChunk(parts.get(LOCAL_REGION), deviceIndex, chunk);
+            if (!precedesLastPeriod(deviceIndex, chunk.getFirstIntervalStartMillis())) {
+                addChunk(parts.get(OwnershipPeriods.LOCAL_REGION), deviceIndex, chunk);
                 return;
             }
+            OwnershipPeriods periods = registry.getOwnershipPeriods(deviceIndex);
             Map<String, List<Reading>> readingsByRegion = chunk.toReadings().stream()
-                    .map(reading -> ownership.assignReading(deviceIndex, reading, chunk.getIntervalSeconds()))
                     .collect(Collectors.groupingBy(
-                            reading -> ownership.findDestination(deviceIndex, reading, chunk.getIntervalSeconds()),
+                            reading -> periods.findOwner(reading.intervalStartMillis())
+                                    .orElse(OwnershipPeriods.LOCAL_REGION),
                             TreeMap::new,
                             Collectors.toList()));
             readingsByRegion.forEach((region, readings) -> ReadingChunk.encodeAll(chunk.getIntervalSeconds(), readings)

@@ -1,15 +1,12 @@
 package io.gridshed.region.readings;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingMarkers;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
@@ -22,25 +19,28 @@ import io.gridshed.server.readings.proto.RegionReadingsServiceGrpc;
 import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Checks and stores the readings that operators import or correct. Calls block; they run on virtual threads. */
 final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsServiceImplBase {
     private final ControlPlane control;
     private final ReadingValidator validator;
     private final LogReadingSink sink;
-    private final OwnerRoutingSink routingSink;
+
     private final ReplicatedLog log;
     private final ReadingsStateMachine readings;
 
-    ReadingFileService(ControlPlane control, UploadPipeline uploads, ReplicatedLog log, ReadingsStateMachine readings) {
+    ReadingFileService(
+            ControlPlane control,
+            ReadingValidator validator,
+            LogReadingSink sink,
+            ReplicatedLog log,
+            ReadingsStateMachine readings) {
         this.control = control;
-        validator = uploads.validator();
-        sink = uploads.localSink();
-        routingSink = uploads.routingSink();
+        this.validator = validator;
+        this.sink = sink;
+
         this.log = log;
         this.readings = readings;
     }
@@ -69,9 +69,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             }
             appendCorrection(request, runs);
         } else {
-            comparison.getCountedBatches().forEach(this::importBatch);
-            comparison
-                    .getConflictBatches()
+            Iterables.concat(comparison.getCountedBatches(), comparison.getConflictBatches())
                     .forEach(batch -> sink.submitWithoutDelay(batch).join());
             if (comparison.getReply().getCountedCount() > 0) {
                 return subtractLostRows(
@@ -79,16 +77,6 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             }
         }
         return comparison.getReply();
-    }
-
-    /** An imported reading goes to the region that would get its upload. */
-    private void importBatch(ReadingBatch batch) {
-        // The copies commit first, because a repeated import skips the rows that this region has stored.
-        routingSink.copyCededReadings(batch).join();
-        CompletableFuture<Void> commit = routingSink.needsRouting(batch)
-                ? routingSink.submitToOwners(batch, ReadingSink.Priority.BACKLOG)
-                : sink.submitWithoutDelay(batch);
-        commit.join();
     }
 
     /** An upload can commit between the comparison and the import. Its rows are the additional conflicts afterwards. */
@@ -141,7 +129,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
                     .asRuntimeException();
         }
         DeviceRegistry registry = control.getState().getRegistry();
-        var ownership = new ReadingOwnership(control.getState());
+
         List<FileRun> runs = new ArrayList<>();
         for (ReadingFileBatch.Run rows : request.getRunsList()) {
             byte[] encoded = rows.getChunk().toByteArray();
@@ -149,99 +137,34 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
             var run = new FileRun(
                     request.getFileName(), rows, deviceIndex, ReadingChunk.parseChunk(encoded, 0, encoded.length));
             for (int offset = 0; offset < run.chunk().getReadingCount(); offset++) {
-                long startMillis = run.getStartMillis(offset);
-                if (deviceIndex == DeviceIdTable.NOT_FOUND
-                        || !(registry.isOwnedAt(deviceIndex, startMillis)
-                                || ownership.isTakenOver(deviceIndex, startMillis, run.getStartMillis(offset + 1))
-                                || (request.hasCorrection() && hasReadingAfterMove(run, offset)))) {
-                    throw run.createError(
-                            offset,
-                            "region %s did not own device_id=%s at %s; name the region that did"
-                                    .formatted(
-                                            request.getRegion(),
-                                            rows.getDeviceId(),
-                                            Instant.ofEpochMilli(startMillis)));
-                }
                 checkInterval(run, offset);
-                if (request.hasCorrection()) {
-                    checkNotCeded(request, run, offset);
-                    checkNotForwarded(request, run, offset);
-                }
             }
             runs.add(run);
         }
+        // Every interval has begun by now, so a release that this barrier misses ends its period after all of them.
+        control.startReadBarrier().join();
+        runs.forEach(run -> checkOwnership(request.getRegion(), run));
         return runs;
     }
 
-    /** Throws if a later owner may credit the interval, and {@code request} came here only because the device has returned. */
-    private void checkNotCeded(ReadingFileBatch request, FileRun run, int offset) {
-        long startMillis = run.getStartMillis(offset);
-        String laterRegion = new ReadingOwnership(control.getState())
-                .findCededRegion(run.deviceIndex(), startMillis, run.getStartMillis(offset + 1));
-        if (request.getIsRegionNamed() || laterRegion.isEmpty() || laterRegion.equals(request.getRegion())) {
-            return;
-        }
-        throw run.createError(
-                offset,
-                "region %s may credit the interval of device_id=%s at %s, in which the device moved; name that region as the owner. Only if it refuses the row, name region %s"
-                        .formatted(
-                                laterRegion,
-                                run.rows().getDeviceId(),
-                                Instant.ofEpochMilli(startMillis),
-                                request.getRegion()));
-    }
-
-    /** Throws if the value that a result credits may be in the device's former region, where this correction would have no effect. */
-    private void checkNotForwarded(ReadingFileBatch request, FileRun run, int offset) {
-        int deviceIndex = run.deviceIndex();
-        long startMillis = run.getStartMillis(offset);
-        String formerRegion = new ReadingOwnership(control.getState())
-                .findObeyedRegion(deviceIndex, startMillis, run.getStartMillis(offset + 1));
-        if (formerRegion.isEmpty() || formerRegion.equals(request.getRegion())) {
-            return;
-        }
+    /** The center sends each row to its owner, but a move or an enrollment may be in progress. */
+    private void checkOwnership(String region, FileRun run) {
         DeviceRegistry registry = control.getState().getRegistry();
-        ReadingBlock stored = readStoredReading(run, offset);
-        long storedIndex = stored.getAppliedIndex(deviceIndex, 0);
-        boolean isStoredLocally = stored.getFlags(deviceIndex, 0) != 0
-                && registry.isOwnedAt(deviceIndex, ReadingMarkers.getOwnershipMillis(startMillis, storedIndex));
-        // Without a handover no import is forwarded, so a local upload with a status is the only value.
-        boolean isOnlyValue = storedIndex != 0
-                && storedIndex != ReadingMarkers.SPLIT_ROW_INDEX
-                && !MovedReadings.hasHandover(registry, deviceIndex, startMillis);
-        if (isStoredLocally && (isOnlyValue || request.getIsRegionNamed())) {
+        boolean isKnown = run.deviceIndex() != DeviceIdTable.NOT_FOUND;
+        if (isKnown
+                && registry.mayStoreReadings(
+                        run.deviceIndex(), run.getStartMillis(0), run.chunk().getLastIntervalStartMillis())) {
             return;
         }
-        throw run.createError(
-                offset,
-                "device_id=%s may still have obeyed region %s at %s, after its move; name that region as the owner, or the one before it if the device had just moved there. %s"
-                        .formatted(
-                                run.rows().getDeviceId(),
-                                formerRegion,
-                                Instant.ofEpochMilli(startMillis),
-                                isStoredLocally
-                                        ? "Only if they refuse the row, name region " + request.getRegion()
-                                        : "If none holds the reading yet, import the row first"));
-    }
-
-    /** Returns whether this region has stored the reading although the device had left; see {@link ReadingOwnership}. */
-    private boolean hasReadingAfterMove(FileRun run, int offset) {
-        checkInterval(run, offset);
-        long startMillis = run.getStartMillis(offset);
-        long storedIndex = readStoredReading(run, offset).getAppliedIndex(run.deviceIndex(), 0);
-        return ReadingMarkers.getOwnershipMillis(startMillis, storedIndex) != startMillis;
-    }
-
-    /** Returns a block of the one interval at {@code offset}, with its applied index or marker. */
-    private ReadingBlock readStoredReading(FileRun run, int offset) {
-        int deviceIndex = run.deviceIndex();
-        var query = new ReadingQuery(
-                log.readBarrier().join(),
-                deviceIndex,
-                deviceIndex + 1,
-                run.getStartMillis(offset),
-                run.getStartMillis(offset + 1));
-        return readings.readBlock(query.withAppliedIndexes());
+        // The center repeats a call after UNAVAILABLE, which is of no use once the period has ended.
+        boolean isClosed =
+                isKnown && registry.getOwnershipPeriods(run.deviceIndex()).isClosed();
+        throw (isClosed ? Status.FAILED_PRECONDITION : Status.UNAVAILABLE)
+                .withDescription(run.describeProblem(
+                        run.chunk().getReadingCount() - 1,
+                        "device_id=%s is entering or leaving region=%s; send the file again"
+                                .formatted(run.rows().getDeviceId(), region)))
+                .asRuntimeException();
     }
 
     /** Readings on which a published result depends outlive the retention period, and can still be corrected. */

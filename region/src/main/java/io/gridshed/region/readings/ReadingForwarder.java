@@ -3,11 +3,9 @@ package io.gridshed.region.readings;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.proto.OutboxBatch;
 import io.gridshed.core.readings.proto.OutboxRemoval;
-import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ReplicatedLog;
@@ -28,69 +26,65 @@ import org.slf4j.LoggerFactory;
 public final class ReadingForwarder {
     private static final Logger LOG = LoggerFactory.getLogger(ReadingForwarder.class);
 
-    private final String region;
     private final String destinationRegion;
     private final Function<ForwardedReadings, ForwardingReply> destination;
     private final ControlPlane control;
     private final ReplicatedLog log;
     private final ReadingsStateMachine readings;
-    private final ReadingSink localSink;
+    private final ReadingSink routingSink;
     private boolean hasReportedFailure;
 
     /** @param destination makes a blocking call to the region, and throws if it fails */
     public ReadingForwarder(
-            String region,
             String destinationRegion,
             Function<ForwardedReadings, ForwardingReply> destination,
             ControlPlane control,
             ReplicatedLog log,
             ReadingsStateMachine readings,
-            ReadingSink localSink) {
-        this.region = region;
+            ReadingSink routingSink) {
+
         this.destinationRegion = destinationRegion;
         this.destination = destination;
         this.control = control;
         this.log = log;
         this.readings = readings;
-        this.localSink = localSink;
+        this.routingSink = routingSink;
     }
 
-    /** Blocks until the outbox has nothing for the destination, or until a step fails. Call this regularly. */
+    /** Blocks until the outbox has nothing for the destination, a step fails or a chunk is refused. Call this regularly. */
     public void deliverOutbox() {
         try {
             while (log.getStatus().isLeader()) {
                 List<OutboxBatch> batches = readings.getOutbox().peekBatches(destinationRegion, ReadingBatch.MAX_BYTES);
-                if (batches.isEmpty()) {
+                if (batches.isEmpty() || !deliverBatches(batches)) {
                     break;
                 }
-                deliverBatches(batches);
                 hasReportedFailure = false;
             }
         } catch (RuntimeException e) {
             if (!TaskRunner.isTransient(e)) {
                 throw e;
             }
-            if (!hasReportedFailure) {
-                hasReportedFailure = true;
-                LOG.warn("Cannot forward readings to region={}; retrying: {}", destinationRegion, e.toString());
-            }
+            reportFailure(e.toString());
         }
     }
 
-    private void deliverBatches(List<OutboxBatch> batches) {
+    private void reportFailure(String cause) {
+        if (!hasReportedFailure) {
+            hasReportedFailure = true;
+            LOG.warn("Cannot forward readings to region={}; retrying: {}", destinationRegion, cause);
+        }
+    }
+
+    /** Returns whether the destination took every chunk. */
+    private boolean deliverBatches(List<OutboxBatch> batches) {
         // Another node's gateway may have used a device index that this node's registry lacks so far.
         control.startReadBarrier().join();
         DeviceRegistry registry = control.getState().getRegistry();
-        var request = ForwardedReadings.newBuilder().setSenderRegion(region);
-        ReadingBatch.ChunkConsumer addChunk = (deviceIndex, bytes, offset, length) -> {
-            Reading last =
-                    ReadingChunk.parseChunk(bytes, offset, length).toReadings().getLast();
-            request.addChunksBuilder()
-                    .setDeviceId(registry.getDeviceId(deviceIndex))
-                    .setEncoded(ByteString.copyFrom(bytes, offset, length))
-                    .setAdoptionMillis(
-                            registry.getNextAdoptionMillis(deviceIndex, ReadingMarkers.getOwnershipMillis(last)));
-        };
+        var request = ForwardedReadings.newBuilder();
+        ReadingBatch.ChunkConsumer addChunk = (deviceIndex, bytes, offset, length) -> request.addChunksBuilder()
+                .setDeviceId(registry.getDeviceId(deviceIndex))
+                .setEncoded(ByteString.copyFrom(bytes, offset, length));
         for (OutboxBatch batch : batches) {
             ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.getPackedChunks().toByteArray()), addChunk);
             // The readings were stored before the entry that refers to them, which this node has applied.
@@ -98,19 +92,21 @@ public final class ReadingForwarder {
         }
         ForwardingReply reply = destination.apply(request.build());
 
-        // These readings were acknowledged and no other region will store them.
-        var undeliverable = new ReadingBatch();
-        for (int chunkIndex : reply.getUnknownChunkIndexesList()) {
+        // Two cells' lists differ during an upgrade. A refused chunk is routed again, behind the rest of the outbox.
+        var refused = new ReadingBatch();
+        for (int chunkIndex : reply.getRefusedChunkIndexesList()) {
             ForwardedReadings.Chunk chunk = request.getChunks(chunkIndex);
-            undeliverable.addChunk(
+            refused.addChunk(
                     registry.findDeviceIndex(chunk.getDeviceId()),
                     ReadingChunk.parseChunk(
                             chunk.getEncoded().toByteArray(),
                             0,
                             chunk.getEncoded().size()));
         }
-        if (!undeliverable.isEmpty()) {
-            localSink.submitBatch(undeliverable, ReadingSink.Priority.BACKLOG).join();
+        if (!refused.isEmpty()) {
+            reportFailure("it has no ownership period for the readings of device_id="
+                    + request.getChunks(reply.getRefusedChunkIndexes(0)).getDeviceId());
+            routingSink.submitBatch(refused, ReadingSink.Priority.BACKLOG).join();
         }
 
         log.appendEntry(ReadingsStateMachine.createEntry()
@@ -120,5 +116,6 @@ public final class ReadingForwarder {
                         .build()
                         .toByteArray())
                 .join();
+        return refused.isEmpty();
     }
 }

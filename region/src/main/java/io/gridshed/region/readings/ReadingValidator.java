@@ -35,8 +35,9 @@ public record ReadingValidator(
                 - Duration.ofDays(settings.retentionDays()).toMillis();
     }
 
+    /** An interval must also have begun, since a later release could otherwise give it to another region. */
     long getMaxEndMillis() {
-        return regionTimeMillis.getAsLong() + FUTURE_TOLERANCE.toMillis();
+        return regionTimeMillis.getAsLong() + Math.min(FUTURE_TOLERANCE.toMillis(), grid.getIntervalSeconds() * 1000L);
     }
 
     /** Returns why readings from {@code startMillis} to {@code endMillis} cannot be stored, if they cannot. */

@@ -107,9 +107,9 @@ public final class RegionReadings implements AutoCloseable {
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
     public List<BindableService> createServices() {
         return List.of(
-                new ReadingFileService(control, uploads, log, stateMachine),
+                new ReadingFileService(control, uploads.validator(), uploads.localSink(), log, stateMachine),
                 meters,
-                new ForwardedReadingService(control, uploads.routingSink()),
+                new ForwardedReadingService(control, uploads.localSink()),
                 new UploadRelayService(log, stateMachine.getOutbox()));
     }
 
@@ -124,7 +124,6 @@ public final class RegionReadings implements AutoCloseable {
 
     private void startForwarder(NodeContext context, RegionConfig region) {
         var forwarder = new ReadingForwarder(
-                context.node().site(),
                 region.name(),
                 request -> context.channels()
                         .getSiteClient(region.name())
@@ -136,7 +135,7 @@ public final class RegionReadings implements AutoCloseable {
                 control,
                 log,
                 stateMachine,
-                uploads.localSink());
+                uploads.routingSink());
         tasks.repeatTask("readings-forwarding-" + region.name(), FORWARDING_PERIOD, forwarder::deliverOutbox);
     }
 

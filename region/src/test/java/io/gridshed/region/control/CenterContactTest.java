@@ -33,7 +33,8 @@ class CenterContactTest {
             _ -> {
                 throw new AssertionError("No quote is expected");
             },
-            new Random(1));
+            new Random(1),
+            300);
 
     @Test
     void countsOnlyACenterThatKnewTheRegionBeforeTheCellsStart() {

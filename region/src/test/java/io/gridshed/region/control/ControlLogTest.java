@@ -241,22 +241,26 @@ class ControlLogTest {
         assertThat(acknowledgement).isNotDone();
         observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
         advanceTime(Duration.ZERO);
-        assertThat(acknowledgement).isCompletedWithValueMatching(result -> result.getTransferRecordsCount() == 1);
+        assertThat(acknowledgement).isCompleted();
     }
 
     @Test
-    void datesTheConfirmationOfAReleaseInTheTransferRecord() {
-        var acknowledgement = control.applyRegistryChange(RegistryChange.newBuilder()
+    void endsTheOwnershipOfAnUnconfirmedDeviceAfterItsLease() {
+        long expiryMillis = state.getShadows().getDesiredState(1).expiresAtMillis();
+        var change = RegistryChange.newBuilder()
                 .setCenterSequence(3)
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds("d0").addDeviceIds("d1"))
-                .build());
+                .build();
+        var acknowledgement = control.applyRegistryChange(change);
         observations.local().recordConfirmation(0, state.getShadows().getIndex(0));
         advanceTime(EffectTracker.TRANSIT_TIMEOUT);
 
-        assertThat(control.addConfirmations(acknowledgement.join()).getTransferRecordsList())
-                .extracting(TransferRecord::getReleaseConfirmedMillis)
-                .containsExactly(control.getRegionTimeMillis(), 0L);
+        ControlResult result = control.closeOwnership(change, acknowledgement.join(), 10);
+
+        assertThat(result.getTransferRecords(0).getTransferMillis() - control.getRegionTimeMillis())
+                .isBetween(2000L, 12_000L);
+        assertThat(result.getTransferRecords(1).getTransferMillis()).isGreaterThan(expiryMillis);
     }
 
     @Test
@@ -268,16 +272,17 @@ class ControlLogTest {
                         .setNotBeforeMillis(beginMillis)
                         .build())
                 .join();
-        var acknowledgement = control.applyRegistryChange(RegistryChange.newBuilder()
+        var change = RegistryChange.newBuilder()
                 .setCenterSequence(4)
                 .setReleaseDevices(
                         ReleaseDevices.newBuilder().addDeviceIds("d2").addDeviceIds("d3"))
-                .build());
+                .build();
+        var acknowledgement = control.applyRegistryChange(change);
         observations.local().recordConfirmation(2, state.getShadows().getIndex(2));
         advanceTime(EffectTracker.TRANSIT_TIMEOUT);
 
-        List<TransferRecord> records =
-                control.applyWaivers(acknowledgement.join()).getTransferRecordsList();
+        List<TransferRecord> records = control.applyWaivers(control.closeOwnership(change, acknowledgement.join(), 10))
+                .getTransferRecordsList();
 
         assertThat(records).extracting(TransferRecord::getSeasonEventCount).containsExactly(0, 1);
         assertThat(records)

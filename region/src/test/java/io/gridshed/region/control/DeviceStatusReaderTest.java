@@ -19,6 +19,8 @@ import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.OwnershipList;
+import io.gridshed.core.region.proto.OwnershipPeriod;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -310,7 +312,7 @@ class DeviceStatusReaderTest {
                         .addRecords(TransferRecord.newBuilder()
                                 .setDevice(control.getState().getRegistry().getDeviceRecord(0))
                                 .setSourceRegion("south")
-                                .setTransferMillis(now.toEpochMilli()))));
+                                .setOwnership(createAdoptedList()))));
         control.applyEntry(control.createEntry().setEventSpec(spec.toBuilder().setEventId("second")));
         control.applyEntry(control.createEntry().setRound(ControlMessages.createFirstRound("second", 0)));
 
@@ -355,7 +357,7 @@ class DeviceStatusReaderTest {
                     .setSourceRegion("south")
                     .setLastReleaseMillis(
                             now.minus(Duration.ofMinutes(ageMinutes)).toEpochMilli())
-                    .setTransferMillis(now.toEpochMilli()));
+                    .setOwnership(createAdoptedList()));
         }
 
         applyChange(RegistryChange.newBuilder().setAdoptDevices(adoption));
@@ -365,6 +367,12 @@ class DeviceStatusReaderTest {
         assertThat(getLiveState("released-15").curtailment()).isNull();
         observations.recordConfirmation(1, control.getState().getShadows().getIndex(1));
         assertThat(getLiveState("released-1").curtailment()).isNull();
+    }
+
+    private OwnershipList.Builder createAdoptedList() {
+        return OwnershipList.newBuilder()
+                .addPeriods(OwnershipPeriod.newBuilder().setRegion("south"))
+                .addPeriods(OwnershipPeriod.newBuilder().setStartMillis(now.toEpochMilli()));
     }
 
     private DeviceRecord.Builder createDevice(String deviceId) {

@@ -43,7 +43,8 @@ class RebuildDeliveryTest {
             _ -> {
                 throw new AssertionError("No quote is expected");
             },
-            new Random(1));
+            new Random(1),
+            300);
 
     @Test
     void acknowledgesNoEventUntilTheCellHasAllItsDevices() {

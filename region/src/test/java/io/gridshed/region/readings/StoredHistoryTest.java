@@ -147,8 +147,6 @@ class StoredHistoryTest {
     }
 
     private ReadingFileService createFileService(LogReadingSink localSink) {
-        var routingSink =
-                new OwnerRoutingSink(localSink, control.getState(), log::appendEntry, () -> 0, Long.MAX_VALUE);
-        return new ReadingFileService(control, new UploadPipeline(routingSink, validator, localSink), log, readings);
+        return new ReadingFileService(control, validator, localSink, log, readings);
     }
 }

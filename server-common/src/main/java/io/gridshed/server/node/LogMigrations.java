@@ -1,5 +1,6 @@
 package io.gridshed.server.node;
 
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.CenterMigration;
 import io.gridshed.migration.ControlMigration;
 import io.gridshed.migration.ReadingsMigration;
@@ -17,11 +18,13 @@ public final class LogMigrations {
      *
      * @param directory the node's directory, or another one for temporary files
      */
-    public static StateMachine wrapStateMachine(LogKind kind, StateMachine live, Path directory) {
+    public static StateMachine wrapStateMachine(
+            LogKind kind, StateMachine live, Path directory, int readingIntervalSeconds) {
+        var grid = new ReadingGrid(readingIntervalSeconds);
         return switch (kind) {
-            case CENTER -> CenterMigration.wrapStateMachine(live, directory);
-            case CONTROL -> ControlMigration.wrapStateMachine(live, directory);
             case READINGS -> wrapReadings(live, CompletableFuture.completedFuture(null));
+            case CENTER -> CenterMigration.wrapStateMachine(live, directory, grid);
+            case CONTROL -> ControlMigration.wrapStateMachine(live, directory, grid);
         };
     }
 
@@ -31,9 +34,14 @@ public final class LogMigrations {
     }
 
     /** Loads a snapshot of any release into {@code live}, which no log is driving. */
-    public static void restoreSnapshot(LogKind kind, StateMachine live, Path snapshotDirectory, Path temporaryDirectory)
+    public static void restoreSnapshot(
+            LogKind kind,
+            StateMachine live,
+            Path snapshotDirectory,
+            Path temporaryDirectory,
+            int readingIntervalSeconds)
             throws IOException {
-        StateMachine stateMachine = wrapStateMachine(kind, live, temporaryDirectory);
+        StateMachine stateMachine = wrapStateMachine(kind, live, temporaryDirectory, readingIntervalSeconds);
         stateMachine.restoreSnapshot(snapshotDirectory);
         if (stateMachine.isMigrationPending()) {
             var _ = stateMachine.prepareCheckpoint();

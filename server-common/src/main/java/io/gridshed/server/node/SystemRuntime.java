@@ -36,7 +36,11 @@ final class SystemRuntime implements NodeRuntime {
     public ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine) {
         return RaftLog.startLog(
                 context.getLogOptions(kind),
-                LogMigrations.wrapStateMachine(kind, stateMachine, context.dataDirectory()));
+                LogMigrations.wrapStateMachine(
+                        kind,
+                        stateMachine,
+                        context.dataDirectory(),
+                        context.config().readingIntervalS()));
     }
 
     @Override

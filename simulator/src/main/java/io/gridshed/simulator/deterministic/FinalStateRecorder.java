@@ -4,9 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.readings.MovedReadings;
 import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventRevision;
@@ -34,48 +32,10 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
     private static final String ALL_READINGS = "all-readings";
 
     /** The readings that one node of a region has stored. */
-    private record StoredReadings(DeviceRegistry registry, List<RegionEvent> events, ReadingBlock block) {
-        /** Returns whether the device came to this region, and was selected here, within the interval of {@code startMillis}. */
-        boolean hasAdoptedAndSelected(String deviceId, long startMillis) {
+    private record StoredReadings(DeviceRegistry registry, ReadingBlock block) {
+        boolean isOwner(String deviceId, long startMillis) {
             int deviceIndex = registry.findDeviceIndex(deviceId);
-            if (deviceIndex == DeviceIdTable.NOT_FOUND) {
-                return false;
-            }
-            long endMillis = startMillis + INTERVAL_MILLIS;
-            long adoptionMillis = registry.getAdoptionMillis(deviceIndex, endMillis - 1);
-            return adoptionMillis > startMillis
-                    && events.stream()
-                            .flatMap(event -> event.changes().stream())
-                            .anyMatch(change -> change.timeMillis() >= adoptionMillis
-                                    && change.timeMillis() < endMillis
-                                    && change.addedDevices().contains(deviceIndex));
-        }
-
-        boolean hasCeded(String deviceId, long startMillis) {
-            return MovedReadings.isCeded(
-                    registry, registry.findDeviceIndex(deviceId), startMillis, startMillis + INTERVAL_MILLIS);
-        }
-
-        /** Also requires that the source's claim, of which this region has a copy, does not cover the interval. */
-        boolean hasTakenOver(String deviceId, long startMillis) {
-            if (!hasAdoptedAndSelected(deviceId, startMillis)) {
-                return false;
-            }
-            int deviceIndex = registry.findDeviceIndex(deviceId);
-            long endMillis = startMillis + INTERVAL_MILLIS;
-            return registry.listHandovers(deviceIndex).reversed().stream()
-                    .filter(handover ->
-                            handover.getTransferMillis() == registry.getAdoptionMillis(deviceIndex, endMillis - 1))
-                    .limit(1)
-                    .anyMatch(handover ->
-                            handover.getClaimEndMillis() <= startMillis && handover.getNextClaimMillis() >= endMillis);
-        }
-
-        /** Precedes {@code startMillis} by at most a lease, if the device's new region has assigned the reading to a former one. */
-        long getOwnershipMillis(String deviceId, long startMillis) {
-            int intervalOffset = (int) ((startMillis - block.getQuery().startMillis()) / INTERVAL_MILLIS);
-            return ReadingMarkers.getOwnershipMillis(
-                    startMillis, block.getAppliedIndex(registry.findDeviceIndex(deviceId), intervalOffset));
+            return deviceIndex != DeviceIdTable.NOT_FOUND && registry.isOwnedAt(deviceIndex, startMillis);
         }
 
         boolean hasReading(String deviceId, int intervalOffset) {
@@ -151,45 +111,23 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                 var key = new ReadingModel.Key(home.deviceId, intervalStartMillis);
                 ReadingModel.Upload upload =
                         context.model().readings.getDurableUploads().get(key);
-                if (upload != null) {
-                    checkOwnerHasReading(home, intervalStartMillis, stores, holders);
-                }
+                checkOwnership(key, stores, holders, upload != null);
                 if (context.model().readings.mayBeReplaced(key)) {
                     continue;
                 }
                 if (upload != null) {
                     recordAcknowledgement(key, upload);
                 }
-                List<StoredReadings> counted = omitCededCopy(holders, home.deviceId, intervalStartMillis, offset);
-                long wattHours = counted.stream()
+                long wattHours = holders.stream()
                         .mapToLong(store -> store.getWattHours(home.deviceId, intervalOffset))
                         .sum();
                 context.history()
                         .appendRecord(
                                 HistoryFile.RESULT_ROWS,
                                 new ResultRowRecord(
-                                        versionId, ALL_READINGS, 1, home.deviceId, null, wattHours, counted.size()));
+                                        versionId, ALL_READINGS, 1, home.deviceId, null, wattHours, holders.size()));
             }
         }
-    }
-
-    /**
-     * A device may send the interval of its move to both regions. The source's equal copy does not count if the source has ceded the
-     * interval and the destination has taken it over. The model of results checks that only one event credits it.
-     */
-    private static List<StoredReadings> omitCededCopy(
-            List<StoredReadings> holders, String deviceId, long startMillis, int intervalOffset) {
-        for (StoredReadings destination : holders) {
-            if (destination.hasTakenOver(deviceId, startMillis)) {
-                int wattHours = destination.getWattHours(deviceId, intervalOffset);
-                return holders.stream()
-                        .filter(store -> store.equals(destination)
-                                || !store.hasCeded(deviceId, startMillis)
-                                || store.getWattHours(deviceId, intervalOffset) != wattHours)
-                        .toList();
-            }
-        }
-        return holders;
     }
 
     /** An event that has reached its end takes no later one, which would curtail its devices again. */
@@ -224,29 +162,16 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
                                 upload.wattHours()));
     }
 
-    private void checkOwnerHasReading(
-            SimulatedHome home, long startMillis, List<StoredReadings> stores, List<StoredReadings> holders) {
-        // The store's marker counts only if the device's own reading allows that it obeyed a former region.
-        boolean mayBeForwarded = !home.hasReportedNoCurtailment(startMillis)
-                || context.model().readings.mayBeReplaced(new ReadingModel.Key(home.deviceId, startMillis));
-        List<StoredReadings> destinations = stores.stream()
-                .filter(store -> store.hasTakenOver(home.deviceId, startMillis))
+    /** Every interval has exactly one owner, and only that region has its reading. */
+    private void checkOwnership(
+            ReadingModel.Key key, List<StoredReadings> stores, List<StoredReadings> holders, boolean isDurable) {
+        List<StoredReadings> owners = stores.stream()
+                .filter(store -> store.isOwner(key.deviceId(), key.startMillis()))
                 .toList();
-        // The source credits no interval that it has ceded, so its copy does not suffice.
-        boolean isAtOwner = !destinations.isEmpty()
-                ? holders.containsAll(destinations)
-                : holders.stream()
-                        .anyMatch(store -> store.registry()
-                                .isOwnedAt(
-                                        store.registry().findDeviceIndex(home.deviceId),
-                                        mayBeForwarded
-                                                ? store.getOwnershipMillis(home.deviceId, startMillis)
-                                                : startMillis));
-        if (!isAtOwner) {
+        if (owners.size() != 1 || !(holders.equals(owners) || (holders.isEmpty() && !isDurable))) {
             context.observer()
-                    .reportViolation(
-                            "The owner of device_id=%s lacks its acknowledged reading of interval_start_ms=%d; holder_count=%d"
-                                    .formatted(home.deviceId, startMillis, holders.size()));
+                    .reportViolation("%s is not stored at its one owner alone: owner_count=%d holder_count=%d"
+                            .formatted(key, owners.size(), holders.size()));
         }
     }
 
@@ -254,7 +179,6 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
         DeviceRegistry registry = node.getState().getRegistry();
         return new StoredReadings(
                 registry,
-                List.copyOf(node.getState().getEvents()),
                 node.getReadings()
                         .readBlock(
                                 new ReadingQuery(Long.MAX_VALUE, 0, registry.getDeviceCount(), startMillis, endMillis)

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     private static final int FIXED_SEED_COUNT = 100;
@@ -23,14 +22,6 @@ class SimulationTest {
         }
 
         assertThat(summary.listUnreachedCases()).as(summary::formatTable).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "One curtailed interval counts for no event; see journal/bug-rare-seeds-on-ownership.md",
-            withExceptions = AssertionError.class)
-    void creditsEachCurtailedIntervalOfARareSeed() {
-        assertThat(Simulation.runSeed(1_207_043, null).violations()).isEmpty();
     }
 
     @Test

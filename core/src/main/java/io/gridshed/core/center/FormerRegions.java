@@ -1,0 +1,88 @@
+package io.gridshed.core.center;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.DeviceGroup;
+import io.gridshed.core.center.proto.OutboxItem;
+import io.gridshed.core.format.Bitmaps;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Keeps the regions that a device has left informed of its present region and key. It may still have their nodes as bootstrap nodes. */
+final class FormerRegions {
+    private final DeviceDirectory directory;
+    private final Outbox outbox;
+
+    /** By region: every device that was ever released from it. */
+    private final Map<String, RoaringBitmap> departedDevices = new TreeMap<>();
+
+    FormerRegions(DeviceDirectory directory, Outbox outbox) {
+        this.directory = directory;
+        this.outbox = outbox;
+    }
+
+    RoaringBitmap getDepartedDevices(String region) {
+        return departedDevices.computeIfAbsent(region, _ -> new RoaringBitmap());
+    }
+
+    /** Tells a cell that has lost its record of moves where the devices that left {@code region} are. */
+    void sendAllRedirects(String region, String requestId) {
+        sendRedirects(region, requestId, getDepartedDevices(region));
+    }
+
+    /** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
+    Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
+        Set<String> regions = new TreeSet<>();
+        departedDevices.forEach((region, departed) -> {
+            RoaringBitmap former = Bitmaps.filterBitmap(
+                    RoaringBitmap.and(departed, devices),
+                    index -> !directory.getRegion(index).equals(region));
+            if (!former.isEmpty()) {
+                sendRedirects(region, requestId, former);
+                regions.add(region);
+            }
+        });
+        return regions;
+    }
+
+    /** A device returns to its bootstrap nodes in any outage, and must not depend on each region that it has passed through. */
+    void redirectFromEarlierRegions(RoaringBitmap devices, String source, String destination) {
+        departedDevices.forEach((region, departed) -> {
+            if (!region.equals(source) && !region.equals(destination)) {
+                sendRedirects(region, "", RoaringBitmap.and(departed, devices));
+            }
+        });
+    }
+
+    /** A region that has yet to confirm a device's release gets the item too, since it applies the release first. */
+    void updateReleasingAndFormerRegions(String requestId, RoaringBitmap devices) {
+        departedDevices.forEach((region, departed) -> sendRedirects(
+                region,
+                requestId,
+                Bitmaps.filterBitmap(
+                        RoaringBitmap.and(departed, devices),
+                        index -> !directory.getFinalRegion(index).equals(region))));
+    }
+
+    List<DeviceGroup> listDepartedDevices() {
+        return departedDevices.entrySet().stream()
+                .map(entry -> DeviceGroup.newBuilder()
+                        .setRegion(entry.getKey())
+                        .setDevices(Bitmaps.encodeBitmap(entry.getValue()))
+                        .build())
+                .toList();
+    }
+
+    void putDepartedDevices(DeviceGroup group) {
+        departedDevices.put(group.getRegion(), Bitmaps.decodeBitmap(group.getDevices()));
+    }
+
+    private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
+        for (ByteString chunk : Outbox.encodeChunks(devices)) {
+            outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
+        }
+    }
+}

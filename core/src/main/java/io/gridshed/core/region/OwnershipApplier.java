@@ -1,0 +1,195 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
+import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.region.proto.CloseOwnershipEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.Ownership;
+import io.gridshed.core.region.proto.OwnershipLists;
+import io.gridshed.core.region.proto.RedirectDevices;
+import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.Shadow;
+import io.gridshed.core.region.proto.ShadowKind;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Applies a cell's steps of a move or removal: the release, the end of the ownership period, the adoption, and later redirects. */
+final class OwnershipApplier {
+    private final RegionData data;
+    private final EntryContext context;
+    private final RecordWriter recordWriter;
+
+    OwnershipApplier(RegionData data, EntryContext context) {
+        this.data = data;
+        this.context = context;
+        recordWriter = new RecordWriter(data, context);
+    }
+
+    /** Stops commanding the devices. Each keeps a numbered release, which its last contact with this region delivers. */
+    void releaseOwnership(ReleaseDevices release, ControlResult.Builder result) {
+        RoaringBitmap leaving = data.findOwnedDevices(release.getDeviceIdsList(), result::addSkippedDeviceIds);
+        data.events.releaseFromAllEvents(leaving, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
+        Map<Integer, List<Restriction>> restrictionsByDevice = new HashMap<>();
+        for (ActiveRestriction active :
+                data.restrictions.streamRestrictions(leaving).toList()) {
+            Restriction summary = active.getSummary();
+            RoaringBitmap.and(active.devices(), leaving)
+                    .forEach((int deviceIndex) -> restrictionsByDevice
+                            .computeIfAbsent(deviceIndex, _ -> new ArrayList<>())
+                            .add(summary));
+        }
+        Map<Integer, TransferRecord.Builder> records = new LinkedHashMap<>();
+        leaving.forEach((int deviceIndex) -> records.put(
+                deviceIndex,
+                TransferRecord.newBuilder()
+                        .setDevice(data.registry.getDeviceRecord(deviceIndex))
+                        .setEpoch(context.epoch())
+                        .setOptOutCounter(data.registry.getOptOutCounter(deviceIndex))
+                        .setIsOptedOutLocally(data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0)
+                        .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of()))));
+        new UsageTransfer(data, context).exportUsage(leaving, records);
+        records.forEach((deviceIndex, record) -> {
+            data.devices.putOwnership(Ownership.newBuilder()
+                    .setDeviceIndex(deviceIndex)
+                    .setReleaseLogIndex(context.logIndex())
+                    .setReleaseMillis(context.timeMillis())
+                    .setDestinationRegion(release.getDestinationRegion())
+                    .setTransferRecord(record)
+                    .build());
+            data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 0);
+        });
+        data.restrictions.removeDevices(leaving);
+        result.setReleasedCount(leaving.getCardinality());
+    }
+
+    /** Ends the open periods of released devices, which completes their transfer records. */
+    ControlResult closePeriods(CloseOwnershipEntry entry) {
+        for (CloseOwnershipEntry.Cohort cohort : entry.getCohortsList()) {
+            for (int deviceIndex : Bitmaps.decodeBitmap(cohort.getDevices())) {
+                Ownership ownership = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
+                if (ownership.hasTransferRecord()
+                        && ownership.getReleaseLogIndex() <= entry.getObservedLogIndex()
+                        && !data.registry.getOwnershipPeriods(deviceIndex).isClosed()) {
+                    // Another thread that finds the period closed must find the complete record.
+                    Ownership.Builder closed = ownership.toBuilder();
+                    closed.getTransferRecordBuilder().setTransferMillis(cohort.getEndMillis());
+                    data.devices.putOwnership(closed.build());
+                    data.devices
+                            .getOwnershipTable()
+                            .closePeriod(deviceIndex, OwnershipPeriods.LOCAL_REGION, cohort.getEndMillis());
+                }
+            }
+        }
+        return context.createResult().build();
+    }
+
+    void putLists(OwnershipLists lists) {
+        for (int position = 0; position < lists.getListsCount(); position++) {
+            int deviceIndex = data.registry.findDeviceIndex(lists.getDeviceIds(position));
+            if (deviceIndex != DeviceIdTable.NOT_FOUND) {
+                data.devices.getOwnershipTable().putCopy(deviceIndex, new OwnershipPeriods(lists.getLists(position)));
+            }
+        }
+    }
+
+    /** Records where devices that this region does not own are. None gets a sequence number of this region's epoch. */
+    void redirectDevices(RedirectDevices redirects) {
+        Shadow unnumbered = context.withEpoch(0)
+                .createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT)
+                .build();
+        for (int position = 0; position < redirects.getDevicesCount(); position++) {
+            redirectDevice(redirects.getDevices(position), redirects.getDestinationRegions(position), unnumbered);
+        }
+        data.devices.publishDevices();
+    }
+
+    /** Returns the device's index. A new device gets {@code firstShadow}, and an owned one is left as it is. */
+    int redirectDevice(DeviceRecord record, String destination, Shadow firstShadow) {
+        int previousCount = data.devices.getDeviceIds().getCount();
+        int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
+        if (deviceIndex == previousCount) {
+            data.shadows.setShadow(deviceIndex, firstShadow);
+            // A cell with no record of the device has one empty period.
+            data.devices.getOwnershipTable().closePeriod(deviceIndex, OwnershipPeriods.LOCAL_REGION, 0);
+        } else if (data.registry.isOwned(deviceIndex)) {
+            return deviceIndex;
+        }
+        recordWriter.setRecord(deviceIndex, record);
+
+        data.devices.putOwnership(data.devices
+                .findOwnership(deviceIndex)
+                .map(Ownership::toBuilder)
+                .orElseGet(() -> Ownership.newBuilder().setDeviceIndex(deviceIndex))
+                .setDestinationRegion(destination)
+                .setRemovalEpoch(destination.isEmpty() ? data.header.getFenceEpoch() : 0)
+                .build());
+        return deviceIndex;
+    }
+
+    /**
+     * Gives each device a state of at least {@code adoption.epoch}, since a rebuilt source may release it under the epoch before. A device
+     * that is already owned keeps its record and usage.
+     */
+    ControlResult adoptDevices(AdoptDevices adoption) {
+        var adopted = new RoaringBitmap();
+        var renumbered = new RoaringBitmap();
+        Map<Restriction, RoaringBitmap> devicesByRestriction = new LinkedHashMap<>();
+        Map<Integer, TransferRecord> records = new LinkedHashMap<>();
+
+        for (TransferRecord record : adoption.getRecordsList()) {
+            int deviceIndex =
+                    data.devices.getDeviceIds().addId(record.getDevice().getDeviceId());
+            if (data.registry.isOwned(deviceIndex)) {
+                // A restored cell renumbers a device when the center sends its record.
+                if (data.shadows.getShadow(deviceIndex).getEpoch() < adoption.getEpoch()
+                        && !data.header.getIsRestored()) {
+                    renumbered.add(deviceIndex);
+                    data.devices.getOwnershipTable().putCopy(deviceIndex, new OwnershipPeriods(record.getOwnership()));
+                }
+            } else if (adopted.checkedAdd(deviceIndex)) {
+                data.devices.getOwnershipTable().putCopy(deviceIndex, new OwnershipPeriods(record.getOwnership()));
+                recordWriter.setRecord(deviceIndex, record.getDevice());
+                adoptLocalOptOut(deviceIndex, record);
+                records.put(deviceIndex, record);
+                for (Restriction restriction : record.getRestrictionsList()) {
+                    devicesByRestriction
+                            .computeIfAbsent(restriction, _ -> new RoaringBitmap())
+                            .add(deviceIndex);
+                }
+            }
+        }
+        new UsageTransfer(data, context).importUsage(records);
+        devicesByRestriction.forEach(data.restrictions::addRestriction);
+        data.restrictions.coverDevices(adopted, data.registry);
+        renumbered.andNot(data.events.releaseFromAllEvents(
+                renumbered, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context));
+        // Not an enrollment: a curtailment from the previous owner may still be in transit.
+        data.shadows.commandDevices(
+                RoaringBitmap.or(adopted, renumbered),
+                context.createShadow(ShadowKind.SHADOW_KIND_RELEASE).build());
+        adopted.forEach((int deviceIndex) -> data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1));
+        data.devices.publishDevices();
+        return context.createResult().setAddedCount(adopted.getCardinality()).build();
+    }
+
+    private void adoptLocalOptOut(int deviceIndex, TransferRecord record) {
+        // A redirect may have brought a newer key, whose unit has its own opt-out counter.
+        boolean isCurrentKey =
+                record.getDevice().getKeyGeneration() == data.devices.getValue(DeviceField.KEY_GENERATION, deviceIndex);
+        data.devices.setValue(
+                DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex, isCurrentKey && record.getIsOptedOutLocally() ? 1 : 0);
+        data.devices.setValue(DeviceField.OPT_OUT_COUNTER, deviceIndex, isCurrentKey ? record.getOptOutCounter() : 0);
+    }
+}

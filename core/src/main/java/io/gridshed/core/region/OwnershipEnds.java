@@ -1,0 +1,93 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.format.MessageLists;
+import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.region.proto.CloseOwnershipEntry;
+import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.TransferRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Chooses where the ownership periods of the devices that one registry change has released end, and builds the answer to that change. */
+public record OwnershipEnds(RegionStateMachine state, RegistryChange change) {
+    /** Another node's time may be this far ahead of the proposer's. */
+    public static final long SKEW_MARGIN_MILLIS = 2 * ControlTiming.MAX_SERVER_SKEW.toMillis();
+
+    /**
+     * Returns the entry that ends the periods that are still open. Each end is the first interval boundary after every reading that the region
+     * has taken, and after every curtailment that the device can hold. Call it once the change is applied on this node.
+     *
+     * @param filterConfirmedDevices returns the devices that have confirmed their newest command
+     */
+    public Optional<CloseOwnershipEntry> planEntry(
+            UnaryOperator<RoaringBitmap> filterConfirmedDevices, LongSupplier regionTimeMillis, int intervalSeconds) {
+        DeviceRegistry registry = state.getRegistry();
+        CloseOwnershipEntry.Builder entry =
+                CloseOwnershipEntry.newBuilder().setObservedLogIndex(state.getAppliedIndex());
+        RoaringBitmap devices = RoaringBitmap.bitmapOfUnordered(streamDeviceIndexes()
+                .filter(deviceIndex -> !registry.isOwned(deviceIndex)
+                        && !registry.getOwnershipPeriods(deviceIndex).isClosed())
+                .toArray());
+        if (devices.isEmpty()) {
+            return Optional.empty();
+        }
+        RoaringBitmap confirmed = filterConfirmedDevices.apply(devices);
+        // Read last, so that it follows the confirmations.
+        long nowMillis = Math.max(regionTimeMillis.getAsLong(), state.getLoggedTimeMillis());
+        // A lost log may have curtailed any device. Its gap has no end until the rebuild has finished.
+        long lostLeaseEndMillis = state.getLogGaps().stream()
+                .mapToLong(gap ->
+                        (gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis()) + ReadingMarkers.MAX_LEASE_MILLIS)
+                .reduce(nowMillis, Math::max);
+        long intervalMillis = intervalSeconds * 1000L;
+        Map<Long, RoaringBitmap> devicesByEnd = new TreeMap<>();
+        for (int deviceIndex : devices) {
+            long lastMillis = confirmed.contains(deviceIndex)
+                    ? nowMillis
+                    : Math.max(
+                            lostLeaseEndMillis,
+                            registry.getLastReleaseMillis(deviceIndex) + ReadingMarkers.MAX_LEASE_MILLIS);
+            devicesByEnd
+                    .computeIfAbsent(
+                            ((lastMillis + SKEW_MARGIN_MILLIS) / intervalMillis + 1) * intervalMillis,
+                            _ -> new RoaringBitmap())
+                    .add(deviceIndex);
+        }
+        devicesByEnd.forEach((endMillis, cohort) ->
+                entry.addCohortsBuilder().setEndMillis(endMillis).setDevices(Bitmaps.encodeBitmap(cohort)));
+        return Optional.of(entry.build());
+    }
+
+    /** Returns {@code result} with the stored transfer records, so that a repeated change gets the same answer. Call it once their periods have ends. */
+    public ControlResult addTransferRecords(ControlResult result) {
+        List<TransferRecord> records = streamDeviceIndexes()
+                .mapToObj(state.getRegistry()::findTransferRecord)
+                .flatMap(Optional::stream)
+                .toList();
+        List<List<TransferRecord>> parts = change.getMaxTransferRecordBytes() == 0
+                ? List.of(records)
+                : MessageLists.partitionBySize(records, change.getMaxTransferRecordBytes());
+        return result.toBuilder()
+                .addAllTransferRecords(parts.getFirst())
+                .setHasMoreTransferRecords(parts.size() > 1)
+                .build();
+    }
+
+    private IntStream streamDeviceIndexes() {
+        return Stream.concat(Stream.of(change), change.getBatch().getChangesList().stream())
+                .flatMap(part -> part.getReleaseDevices().getDeviceIdsList().stream())
+                .mapToInt(state.getRegistry()::findDeviceIndex)
+                .filter(deviceIndex -> deviceIndex != DeviceIdTable.NOT_FOUND);
+    }
+}
