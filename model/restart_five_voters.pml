@@ -2,6 +2,9 @@
  * Five Raft voters. Voter 0 restarts with an old or empty disk, and voter 4 never answers its queries, although it may
  * still campaign or lead: it is paused, or cut off from voter 0 alone.
  *
+ * With VOTER_COUNT=6, voter 5 is silent too, as after the loss of one of three zones. Four of six voters include three of
+ * the first five, so the search of five voters also covers six, even if voter 5 forgets every vote and entry.
+ *
  * The leader of term t appends one entry, so a log is a bit set of terms. A leader keeps counting an acknowledgement
  * that its giver has forgotten, for any length of time. Voters 1 and 4 campaign; voters 2 and 3 would act like voter 1.
  *
@@ -16,9 +19,18 @@
 #define MAX_TERM 2 /* 2 or 3 */
 #endif
 
+#ifndef VOTER_COUNT
+#define VOTER_COUNT 5 /* 5 or 6 */
+#endif
+
+#ifdef BUG_TWO_REPLIES_SUFFICE /* one_leader_per_term */
+#define ANSWERING_PEERS 6
+#else
+#define ANSWERING_PEERS 14
+#endif
+
 #define RESTARTED 0
 #define SILENT 4
-#define ANSWERING_PEERS 14
 
 mtype = { FOLLOWER, CANDIDATE, LEADER };
 
@@ -31,7 +43,7 @@ typedef Voter {
     byte supporters    /* A candidate's votes, or the voters that acknowledged a leader's entry. */
 }
 
-Voter voters[5];
+Voter voters[VOTER_COUNT];
 byte committed_entries;
 
 /* The state to which the disk of the restarted voter reverts. */
@@ -59,8 +71,8 @@ bit one_leader_per_term = 1;
 bit p3_committed_entry_survives = 1;
 
 #define SELF voters[_pid]
-#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
-#define IS_MAJORITY(set) (COUNT(set) >= 3)
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) + ((set) >> 5))
+#define IS_MAJORITY(set) (COUNT(set) > VOTER_COUNT / 2)
 /* The term of the last entry of a set, or 0. */
 #define LAST(set) (((set) > 0) + ((set) > 1) + ((set) > 3))
 
@@ -104,7 +116,7 @@ inline replicate_log(n) {
     SELF.supporters = (IS_NEEDED(n) -> SELF.supporters | (1 << n) : SELF.supporters)
 }
 
-active [5] proctype RaftVoter() {
+active [VOTER_COUNT] proctype RaftVoter() {
 end:
     do
     :: d_step {
@@ -117,6 +129,9 @@ end:
     :: d_step { request_vote(2) }
     :: d_step { request_vote(3) }
     :: d_step { request_vote(4) }
+#if VOTER_COUNT > 5
+    :: d_step { request_vote(5) }
+#endif
     :: d_step {
         SELF.role == CANDIDATE && IS_MAJORITY(SELF.supporters) ->
         CHECK(one_leader_per_term, !(terms_with_leader & (1 << SELF.term)));
@@ -131,6 +146,9 @@ end:
     :: d_step { replicate_log(2) }
     :: d_step { replicate_log(3) }
     :: d_step { replicate_log(4) }
+#if VOTER_COUNT > 5
+    :: d_step { replicate_log(5) }
+#endif
     :: d_step {
         SELF.role == LEADER && IS_MAJORITY(SELF.supporters) ->
         /* Of two committed logs, one is a prefix of the other. */
