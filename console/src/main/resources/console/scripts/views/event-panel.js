@@ -30,6 +30,7 @@ const ALARM_DESCRIPTIONS = {
   off_target: "the measured shed stays over 10% from the target",
   shed_unknown: "too few devices report to measure the shed, so none is added",
   no_reported_load: "a group of thermostats reports almost no load, and is not selected from",
+  devices_silent: "many curtailed devices are silent, so their shed is not counted",
   dead_meters: "many thermostats never report running, so the true shed may be far above the measured one",
 };
 

@@ -16,6 +16,9 @@ public enum EventAlarm {
     NO_REPORTED_LOAD(
             DispatchAlarm.DISPATCH_ALARM_NO_REPORTED_LOAD,
             "a group of thermostats reports almost no load, and is not selected from"),
+    DEVICES_SILENT(
+            DispatchAlarm.DISPATCH_ALARM_DEVICES_SILENT,
+            "many curtailed devices are silent, so their shed is not counted, and they are not replaced until their leases end"),
     DEAD_METERS(
             DispatchAlarm.DISPATCH_ALARM_DEAD_METERS,
             "many thermostats never report running while the others mostly run, so the true shed may be far above the measured one");

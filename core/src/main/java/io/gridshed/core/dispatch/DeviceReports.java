@@ -24,6 +24,17 @@ record DeviceReports(
         return isReplica.test(deviceIndex) || nowMillis - observations.getLastHeardMillis(deviceIndex) <= timeoutMillis;
     }
 
+    /** Returns whether the device has missed a keepalive. The timeout spans two of them, with their repetitions. */
+    boolean isSilent(int deviceIndex) {
+        long measurement = observations.getMeasurement(deviceIndex);
+        long heardMillis = Math.max(
+                observations.getLastHeardMillis(deviceIndex),
+                measurement == PowerMeasurement.UNKNOWN
+                        ? DeviceObservations.NONE
+                        : PowerMeasurement.getTimeMillis(measurement));
+        return isOverdue(deviceIndex, heardMillis + timeoutMillis / 2);
+    }
+
     /**
      * Returns the device's newest measurement, with its power clamped to the enrolled range. Both arms are clamped
      * alike: discarding such reports would depend on treatment, because a curtailed faulty meter reads a valid 0.
@@ -56,8 +67,11 @@ record DeviceReports(
         if (measurement == PowerMeasurement.UNKNOWN || registry.getMeteringKind(deviceIndex) == MeteringKind.NONE) {
             return false;
         }
-        long overdueMillis = nowMillis - PowerMeasurement.getTimeMillis(measurement) - timeoutMillis;
-        return overdueMillis <= 0 || overdueMillis <= 1000L * registry.getRefreshSeconds(deviceIndex);
+        return !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis);
+    }
+
+    private boolean isOverdue(int deviceIndex, long dueMillis) {
+        return nowMillis > dueMillis && nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex);
     }
 
     /**

@@ -23,6 +23,9 @@ final class RoundControl {
 
     private static final double OFF_TARGET_STANDARD_ERRORS = 1;
 
+    /** Ordinary outages of home links stay well below this share of the shed. */
+    private static final double SILENT_ALARM_FRACTION = 0.05;
+
     private final RegionEvent event;
     private final RoundInputs inputs;
     private final RoaringBitmap busyDevices;
@@ -120,12 +123,19 @@ final class RoundControl {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT);
             deliverableWatts = Math.max(0, controller.getForecastWatts() + decision.getAdjustmentWatts());
         }
+        // Control presumes that silent devices shed, so that a network outage curtails no further homes. Status does
+        // not.
+        double silentWatts = estimate.silentWatts();
+        double shedWatts = controller.getPresentShedWatts() - silentWatts;
+        double silentFraction = silentWatts / Math.max(1, silentWatts + Math.abs(shedWatts));
         measurement
-                .setShedWatts(controller.getPresentShedWatts())
-                .setEstimatedWatts(estimate.estimatedWatts())
+                .setShedWatts(shedWatts)
+                .setSilentWatts(silentWatts)
+                .setSilentFraction(silentFraction)
+                .setEstimatedWatts((1 - silentFraction) * estimate.estimatedWatts())
                 .setSettlingWatts(controller.getSettlingWatts())
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
-                .setUnobservedWatts(controller.getUnreportedWatts() + computeHiddenWatts())
+                .setUnobservedWatts(controller.getUnreportedWatts() + computeHiddenWatts() + silentWatts)
                 .setCapacityWatts(capacityWatts)
                 .setPausedWatts(decision.getYieldWatts(inputs.pools().paused()))
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));
@@ -215,6 +225,9 @@ final class RoundControl {
         }
         if (inputs.hasDeadMeters()) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS);
+        }
+        if (measurement.getSilentFraction() > SILENT_ALARM_FRACTION) {
+            measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEVICES_SILENT);
         }
         if (!measurement.hasShedWatts()) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN);

@@ -8,6 +8,7 @@ import java.util.Optional;
  *
  * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
  * @param estimatedWatts the part of {@code shedWatts} from strata without power meters
+ * @param silentWatts the part of {@code shedWatts} that presumes that silent and uncovered devices shed as the others do
  * @param pendingWatts the expected effect of the commands that devices have not confirmed or begun yet
  * @param departedWatts the expected loss from devices that left since the last round without its command
  * @param withdrawnWatts the expected effect of the lost commands that this round withdraws; no longer pending
@@ -15,6 +16,7 @@ import java.util.Optional;
 record ShedEstimate(
         double shedWatts,
         double estimatedWatts,
+        double silentWatts,
         double standardErrorWatts,
         double pendingWatts,
         double departedWatts,
@@ -27,7 +29,7 @@ record ShedEstimate(
     private static final double MAXIMUM_UNCOVERED_FRACTION = 0.25;
 
     /** The estimate of an event that has selected no device. */
-    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0, 0);
+    static final ShedEstimate ZERO = new ShedEstimate(0, 0, 0, 0, 0, 0, 0, 0);
 
     /** Combines the strata, or returns nothing if too few devices report. The two lists are parallel. */
     static Optional<ShedEstimate> combineStrata(
@@ -38,6 +40,7 @@ record ShedEstimate(
             double withdrawnWatts) {
         double shedWatts = 0;
         double estimatedWatts = 0;
+        double silentWatts = 0;
         double variance = 0;
         double pendingWatts = 0;
         long treatedCount = 0;
@@ -59,6 +62,7 @@ record ShedEstimate(
                 double expectedWatts = sample.curtailedCount * response.additionWatts();
                 shedWatts += expectedWatts;
                 estimatedWatts += strata.isEstimated(i) ? expectedWatts : 0;
+                silentWatts += Math.min(sample.silentCount, sample.curtailedCount) * response.additionWatts();
                 variance += expectedWatts * expectedWatts;
                 continue;
             }
@@ -69,6 +73,9 @@ record ShedEstimate(
                     + released.watts()
                     + sample.deviatingPower.getCount() * (controls.getMean() - sample.deviatingPower.getMean());
             shedWatts += stratumWatts;
+            int presumedCount = sample.countPresumedCurtailed();
+            silentWatts += sample.silentCount
+                    * (presumedCount == 0 ? response.additionWatts() : curtailed.watts() / presumedCount);
             estimatedWatts += strata.isEstimated(i) ? stratumWatts : 0;
             // The treated arm's own unobserved baseline, plus the sampling error of the control mean.
             double comparedCount = sample.treatedCount - sample.pendingAdditionCount;
@@ -85,6 +92,7 @@ record ShedEstimate(
         return Optional.of(new ShedEstimate(
                 weight * shedWatts,
                 weight * estimatedWatts,
+                Math.max(0, silentWatts + (weight - 1) * shedWatts),
                 weight * Math.sqrt(variance),
                 weight * pendingWatts,
                 departedWatts,

@@ -46,6 +46,9 @@ final class StratumSample {
     /** Assigned devices whose command is overdue. They are not among the pending additions. */
     final RoaringBitmap overdueDevices = new RoaringBitmap();
 
+    /** Devices that hold a lease but are silent. Each may have lost its link and go on shedding, or have rebooted. */
+    int silentCount;
+
     /** Unreachable devices whose lease ends before the next round. */
     int expiringCount;
 
@@ -68,11 +71,14 @@ final class StratumSample {
 
     /** Returns the selected devices that are curtailed, are about to be, or may be without having reported it. */
     int countPossiblyCurtailed() {
+        return countPresumedCurtailed() + pendingAdditionCount + uncoveredTreatedCount;
+    }
+
+    /** Returns the devices in {@link #curtailed}, with or without a report. */
+    int countPresumedCurtailed() {
         return IntStream.range(0, Cohorts.PERIOD_COUNT)
-                        .map(curtailed::countDevices)
-                        .sum()
-                + pendingAdditionCount
-                + uncoveredTreatedCount;
+                .map(curtailed::countDevices)
+                .sum();
     }
 
     boolean hasControls() {
@@ -105,6 +111,7 @@ final class StratumSample {
         pendingReleaseCount += other.getPendingReleaseCount();
         delayedCount += other.getDelayedCount();
         expiringCount += other.getExpiringCount();
+        silentCount += other.getSilentCount();
         memberCount += other.getMemberCount();
         initialCohortCount += other.getInitialCohortCount();
         coveredTreatedCount += other.getCoveredTreatedCount();
@@ -134,6 +141,7 @@ final class StratumSample {
                 .setPendingReleaseCount(pendingReleaseCount)
                 .setDelayedCount(delayedCount)
                 .setExpiringCount(expiringCount)
+                .setSilentCount(silentCount)
                 .setMemberCount(memberCount)
                 .setInitialCohortCount(initialCohortCount)
                 .setCoveredTreatedCount(coveredTreatedCount)

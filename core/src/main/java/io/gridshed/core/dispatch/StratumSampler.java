@@ -82,6 +82,7 @@ final class StratumSampler {
         } else if (PowerMeasurement.isCurtailed(measurement)) {
             if (isRecent) {
                 sample.curtailedCount++;
+                countIfSilent(deviceIndex);
                 sample.curtailed.addReport(ageMillis, readPowerWatts(measurement));
                 sample.settlingAdditions.addReport(
                         centerInStep(ageMillis), PowerMeasurement.getPowerWatts(measurement));
@@ -127,6 +128,7 @@ final class StratumSampler {
             }
         } else if (isRecent) {
             sample.deviatingPower.addValue(readPowerWatts(measurement));
+            countIfSilent(deviceIndex);
             boolean isConfirmed = reports.observations().getConfirmedIndex(deviceIndex) >= change.logIndex();
             sample.pendingReleaseCount +=
                     ageMillis < (isConfirmed ? IN_FLIGHT_TIMEOUT_MILLIS : REPORTING_IN_FLIGHT_TIMEOUT_MILLIS) ? 1 : 0;
@@ -168,12 +170,17 @@ final class StratumSampler {
     private void addSilentCurtailedDevice(int deviceIndex, long ageMillis) {
         long remainingMillis = leases.getExpiryMillis(deviceIndex) - reports.nowMillis();
         if (remainingMillis > 0) {
+            countIfSilent(deviceIndex);
             sample.curtailed.addUnreportedDevice(ageMillis);
             sample.settlingAdditions.addUnreportedDevice(centerInStep(ageMillis));
             sample.expiringCount += remainingMillis <= roundIntervalMillis ? 1 : 0;
         } else {
             sample.released.addUnreportedDevice(-remainingMillis);
         }
+    }
+
+    private void countIfSilent(int deviceIndex) {
+        sample.silentCount += reports.isSilent(deviceIndex) ? 1 : 0;
     }
 
     private int readPowerWatts(long measurement) {

@@ -74,18 +74,43 @@ class PartitionedObservationsTest {
     }
 
     @Test
-    void scalesTheCoveredShedWithTwoNodesMissing() {
+    void countsNoShedOfUncoveredDevicesWithTwoNodesMissing() {
         RoundMeasurement expected = planRound(region.readObservations()).getMeasurement();
         RegionObservations partitioned = partitionObservations(0b11100);
 
         RoundMeasurement measured = planRound(partitioned).getMeasurement();
 
-        assertThat(measured.getShedWatts()).isCloseTo(expected.getShedWatts(), withinPercentage(1));
+        assertThat(measured.getShedWatts()).isCloseTo(0.9 * expected.getShedWatts(), withinPercentage(2));
+        assertThat(measured.getShedWatts() + measured.getSilentWatts())
+                .isCloseTo(expected.getShedWatts(), withinPercentage(1));
+        assertThat(measured.getAlarmsList()).contains(DispatchAlarm.DISPATCH_ALARM_DEVICES_SILENT);
         assertThat(measured.getCommandedWatts()).isCloseTo(expected.getCommandedWatts(), withinPercentage(1));
         assertThat(partitioned
                         .countEventDevices(region.getEvent("E1"), region.nowMillis)
                         .getUncoveredCount())
                 .isCloseTo(region.getEvent("E1").assignedDevices().getCardinality() / 10, withinPercentage(20));
+    }
+
+    @Test
+    void countsNoShedOfDevicesThatMissAKeepaliveAndDoesNotReplaceThem() {
+        var other = new PlannerFixture();
+        other.enrollDevices(DEVICE_COUNT, (device, _) -> device.setRatedWatts(PlannerFixture.RATED_WATTS));
+        other.advanceRound(DEVICE_COUNT);
+        other.dispatchEvent(other.createSpec("E1", 6000, 50));
+        other.advanceRound(DEVICE_COUNT);
+        double targetWatts = 6000.0 * PlannerFixture.RATED_WATTS;
+
+        IntStream.range(0, 4).forEach(_ -> other.advanceRound(DEVICE_COUNT * 5 / 6));
+        RoundEntry round = other.planRound("E1");
+
+        RoundMeasurement measured = round.getMeasurement();
+        assertThat(measured.getShedWatts()).isCloseTo(targetWatts * 5 / 6, withinPercentage(3));
+        assertThat(measured.getUnobservedWatts()).isGreaterThan(0.15 * targetWatts);
+        assertThat(measured.getAlarmsList()).containsExactly(DispatchAlarm.DISPATCH_ALARM_DEVICES_SILENT);
+        assertThat(round.getAddedDevices()).isEmpty();
+
+        other.advanceRound(DEVICE_COUNT);
+        assertThat(other.planRound("E1").getMeasurement().getSilentWatts()).isZero();
     }
 
     @Test
