@@ -51,6 +51,9 @@ final class CenterOwnershipStep implements MigrationStep<CenterStateV4, Snapshot
                 .forEach(index -> devicesByList
                         .computeIfAbsent(createList(directory, index), _ -> new RoaringBitmap())
                         .add(index));
+        SnapshotRecord.Builder header = records.getFirst().toBuilder();
+        header.getHeaderBuilder().setIsOwnershipProvisional(true);
+        records.set(0, header.build());
         records.removeIf(record ->
                 record.hasOutboxItem() && getChange(record.getOutboxItem()).hasRestoreAdoptions());
         records.replaceAll(record -> record.hasOutboxItem()

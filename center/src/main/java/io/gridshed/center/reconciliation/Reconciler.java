@@ -29,6 +29,7 @@ public final class Reconciler implements AutoCloseable {
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         tasks.repeatTask(EVENT_DELIVERY_TASK, Duration.ZERO, eventDeliverer::startDeliveries);
         tasks.repeatTask("share-rebalancing", rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
+        tasks.repeatTask("ownership-upgrade", STATUS_INTERVAL, new OwnershipUpgrade(replica, links)::finalizeLists);
         for (RegionLink link : links.listLinks()) {
             var supervisor = new CellSupervisor(replica, link);
             tasks.repeatTask("cell-supervision-" + link.getRegion(), STATUS_INTERVAL, supervisor::inspectCell);

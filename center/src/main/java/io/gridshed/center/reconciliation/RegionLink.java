@@ -6,6 +6,7 @@ import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.OwnershipLists;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.node.Futures;
@@ -16,6 +17,7 @@ import io.gridshed.server.region.proto.GetRegionStatusRequest;
 import io.gridshed.server.region.proto.GetRoundDevicesRequest;
 import io.gridshed.server.region.proto.ListLocalActionsRequest;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
+import io.gridshed.server.region.proto.ListOwnershipListsRequest;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc.RegionControlServiceBlockingStub;
 import io.gridshed.server.region.proto.RegionDeviceStatus;
@@ -175,6 +177,13 @@ public final class RegionLink {
     }
 
     /** The calls between two status calls get only this long, so that a partition is noticed in time. */
+    List<OwnershipLists> fetchOwnershipLists() {
+        return Futures.awaitResult(callRegion(
+                isCutOff ? callTimeout : STREAM_TIMEOUT,
+                CHANGE_HEDGE_DELAY,
+                stub -> ImmutableList.copyOf(stub.listOwnershipLists(ListOwnershipListsRequest.getDefaultInstance()))));
+    }
+
     Duration getCallTimeout() {
         return callTimeout;
     }

@@ -72,6 +72,7 @@ public final class CenterState {
     private final DeviceTransfers transfers;
     private final DeviceResender resender;
     private final Enrollment enrollment;
+    private final ProvisionalOwnership provisionalOwnership;
 
     public CenterState(ResultVersionChains resultVersions) {
         this(resultVersions, PageStore.IN_MEMORY);
@@ -87,6 +88,7 @@ public final class CenterState {
         restrictions = new RestrictionTable(directory, cells, outbox, events, coverage);
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
+        provisionalOwnership = new ProvisionalOwnership(directory, resender);
         enrollment = new Enrollment(directory, outbox, coverage, transfers, formerRegions);
     }
 
@@ -126,6 +128,10 @@ public final class CenterState {
         return decisions.findRecord(requestId);
     }
 
+    public boolean isOwnershipProvisional() {
+        return provisionalOwnership.isProvisional();
+    }
+
     public RegistryMessages getMessages() {
         return messages;
     }
@@ -153,6 +159,11 @@ public final class CenterState {
                         .applyBatch(entry.getImportDevices())
                         .toByteArray();
             }
+            case FINAL_OWNERSHIP_LISTS -> {
+                return provisionalOwnership
+                        .applyLists(entry.getFinalOwnershipLists())
+                        .toByteArray();
+            }
             case RESULT_VERSION -> {
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
             }
@@ -178,6 +189,7 @@ public final class CenterState {
                 .setLastEpoch(cells.getLastEpoch())
                 .setLastOutboxSequence(outbox.getLastSequence())
                 .setCheckedTimeMillis(checkedTimeMillis)
+                .setIsOwnershipProvisional(provisionalOwnership.isProvisional())
                 .build();
         return Streams.concat(
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
@@ -205,6 +217,7 @@ public final class CenterState {
                 cells.restoreLastEpoch(record.getHeader().getLastEpoch());
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
                 checkedTimeMillis = record.getHeader().getCheckedTimeMillis();
+                provisionalOwnership.restoreState(record.getHeader().getIsOwnershipProvisional());
             }
             case DEVICE_PAGE -> directory.restorePage(record.getDevicePage());
             case DEVICE_GROUP -> directory.restoreGroup(record.getDeviceGroup());

@@ -91,6 +91,11 @@ public final class DeviceDirectory {
         return table.getOwnershipTable().getPeriods(index, getRegion(index));
     }
 
+    /** Returns the devices that have moved or were removed, and of which {@code region} has a period. */
+    public RoaringBitmap findListedDevices(String region) {
+        return table.getOwnershipTable().findListedDevices(region);
+    }
+
     OwnershipTable getOwnershipTable() {
         return table.getOwnershipTable();
     }

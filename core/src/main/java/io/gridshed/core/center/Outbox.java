@@ -176,6 +176,14 @@ public final class Outbox {
         return regions;
     }
 
+    /** Returns whether a region has yet to confirm a release, an adoption or a rebuild. */
+    public boolean hasOwnershipChanges() {
+        return listItems().stream()
+                .anyMatch(item -> item.hasAdoption()
+                        || item.getChange().hasReleaseDevices()
+                        || item.getChange().hasFinishRebuild());
+    }
+
     /** Returns the sequence of the newest item that was ever added. */
     public long getLastSequence() {
         return lastSequence;

@@ -4,13 +4,17 @@ import static io.gridshed.server.rpc.RpcResponses.completeCall;
 import static io.gridshed.server.rpc.RpcResponses.sendResponse;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.OwnershipLists;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.server.region.proto.DeliverEventResponse;
 import io.gridshed.server.region.proto.GetDeviceStatusRequest;
@@ -19,6 +23,7 @@ import io.gridshed.server.region.proto.GetRegionStatusRequest;
 import io.gridshed.server.region.proto.GetRoundDevicesRequest;
 import io.gridshed.server.region.proto.ListLocalActionsRequest;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
+import io.gridshed.server.region.proto.ListOwnershipListsRequest;
 import io.gridshed.server.region.proto.RegionControlServiceGrpc;
 import io.gridshed.server.region.proto.RegionDeviceStatus;
 import io.gridshed.server.region.proto.RegionEventStatus;
@@ -170,6 +175,26 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
         sendResponse(observer, () -> {
             awaitCurrentState();
             return LocalActionPages.readPage(state, request);
+        });
+    }
+
+    @Override
+    public void listOwnershipLists(ListOwnershipListsRequest request, StreamObserver<OwnershipLists> observer) {
+        completeCall(observer, () -> {
+            awaitCurrentState();
+            if (!state.isDispatchEnabled()) {
+                throw createError(Status.UNAVAILABLE, "The cell has no epoch, or is being rebuilt");
+            }
+            DeviceRegistry registry = state.getRegistry();
+            RoaringBitmap devices = Bitmaps.filterBitmap(
+                    RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()),
+                    deviceIndex -> !registry.getOwnershipPeriods(deviceIndex).equals(OwnershipPeriods.ALWAYS_LOCAL));
+            for (List<Integer> chunk : Iterables.partition(devices, DEVICE_IDS_PER_MESSAGE)) {
+                OwnershipLists.Builder lists = OwnershipLists.newBuilder();
+                chunk.forEach(deviceIndex -> lists.addDeviceIds(registry.getDeviceId(deviceIndex))
+                        .addLists(registry.getOwnershipPeriods(deviceIndex).list()));
+                observer.onNext(lists.build());
+            }
         });
     }
 

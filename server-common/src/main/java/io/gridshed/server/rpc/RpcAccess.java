@@ -22,6 +22,7 @@ final class RpcAccess {
                     .put("RegionControlService/GetRegionStatus", Caller.CENTER)
                     .put("RegionControlService/GetRoundDevices", Caller.CENTER)
                     .put("RegionControlService/ListLocalActions", Caller.CENTER)
+                    .put("RegionControlService/ListOwnershipLists", Caller.CENTER)
                     .put("RegionControlService/QuoteEvent", Caller.CENTER)
                     .put("RegionReadingsService/CheckReadings", Caller.CENTER)
                     .put("RegionReadingsService/StoreReadings", Caller.CENTER)
