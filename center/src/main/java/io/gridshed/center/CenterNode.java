@@ -92,6 +92,7 @@ public final class CenterNode {
         routes.addAll(new CenterReadings(
                         context,
                         () -> replica.readCurrentState(CenterState::getDirectory),
+                        services.mappings(),
                         services.audit()::recordRequest)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);

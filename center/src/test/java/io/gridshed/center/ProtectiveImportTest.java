@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
+import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.Exemption;
 import io.gridshed.client.operator.ExemptionImportReport;
@@ -249,7 +251,7 @@ class ProtectiveImportTest {
         services.exemptions().addExemption(createCaller(), createHomeExemption("h1"));
         CenterServices delayedNode =
                 cluster.createDelayedNode(() -> importDevices(services, DEVICE_HEADER + "d2,north,thermostat,3,40012"));
-        importDevices(delayedNode, DEVICE_HEADER + "d3,south,thermostat,3,40012.0\nd4,north,thermostat,3,400120");
+        importDevices(delayedNode, DEVICE_HEADER + "d3,south,thermostat,3,040012\nd4,north,thermostat,3,400120");
 
         assertThat(services.exemptions()
                         .addExemption(createCaller(), createHomeExemption("40012"))
@@ -290,14 +292,14 @@ class ProtectiveImportTest {
 
         for (String rounded : List.of("10443720004567800", "10443720004567900")) {
             assertThatThrownBy(() -> importExemptions(services, "home_id\nh1\n" + rounded))
-                    .hasMessageContaining("line 3: home_id='" + rounded + "' may be '10443720004567891'");
+                    .hasMessageContaining("line 3: home_id='" + rounded + "' looks like a number");
             assertThatThrownBy(() -> importDevices(services, DEVICE_HEADER + "d3,north,thermostat,3," + rounded))
                     .hasMessageContaining("15 digits");
         }
         String consecutiveHomes = "d3,north,thermostat,3,10443720004567900\nd4,north,thermostat,3,10443720004567901\n";
         assertThat(importDevices(services, DEVICE_HEADER + consecutiveHomes).newCount())
                 .isEqualTo(2);
-        assertThat(importExemptions(services, "home_id\n10443720004567900\n10443720009999900\n")
+        assertThat(importExemptions(services, "home_id\n10443720004567900\n10443720009999901\n")
                         .newCount())
                 .isEqualTo(2);
     }
@@ -325,6 +327,80 @@ class ProtectiveImportTest {
                 "d4,north,thermostat,3\n" + fullRows + "d5,north,thermostat,3")) {
             assertThat(importDevices(services, DEVICE_HEADER + rows).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         }
+    }
+
+    @Test
+    void enrollsAMarkedDeviceOnlyIfAnExemptionCoversIt() throws IOException {
+        String file = DEVICE_HEADER.replace("\n", ",Life Support,Notes\n") + "d2,north,thermostat,3,h2,Y,oxygen\n";
+        assertThatThrownBy(() -> importDevices(services, file)).hasMessageContaining("marks a protection");
+
+        importExemptions(services, "home_id\nh2\n");
+        importDevices(services, file);
+
+        assertThat(cluster.north.isExempt("d2")).isTrue();
+    }
+
+    @Test
+    void readsASourceSystemByItsMapping() throws IOException {
+        String mapping = """
+                columns: {Serial: device_id, Premise: home_id, Load: rated_kw, Min Temp: comfort_min, Left: inactive, Kind: device_type}
+                values: {Left: {Y: skip}, Kind: {TSTAT: thermostat}}
+                units: {Load: w, Min Temp: fahrenheit}
+                constants: {region: north}
+                identifiers: {home_id: {pattern: 'h\\d+'}}
+                """;
+        String header = "Serial,Kind,Premise,Load,Min Temp,Left\n";
+
+        ImportReport report =
+                importMapped(header + "d2,tstat,h2,1600,64.4,N\nd3,battery,h3,5000,20,\nd4,,,,,Y\n", mapping);
+
+        assertThat(List.of(report.newCount(), report.skippedCount())).containsExactly(2L, 1L);
+        assertThat(importDevices(
+                                services,
+                                DEVICE_HEADER.replace("\n", ",comfort_min\n")
+                                        + "d2,north,thermostat,1.6,h2,18\nd3,north,battery,5,h3,20\n")
+                        .unchangedCount())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> importMapped(header + "d2,tstat,h2,1600,,Y\n", mapping))
+                .hasMessageContaining("'device remove'");
+        assertThatThrownBy(() -> importMapped(header + "d5,tstat,5,1600,,N\n", mapping))
+                .hasMessageContaining("does not match");
+    }
+
+    @Test
+    void enrollsIdentifiersThatTheMappingDeclaresAsDistinct() throws IOException {
+        String file = DEVICE_HEADER + "d2,north,thermostat,3,H1\nd3,north,thermostat,3,007\n";
+        String mapping = "{identifiers: {home_id: {exact: true}}}";
+        assertThatThrownBy(() -> importDevices(services, file)).hasMessageContaining(mapping);
+
+        assertThat(importMapped(file, mapping).outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
+
+        for (String number : List.of(
+                "7",
+                "8.0",
+                "3.1E+11",
+                "3.1e11",
+                "\"3,1E+11\"",
+                "1E+05",
+                "\"40,012\"",
+                "40 012",
+                "40.012",
+                "10443720004567800")) {
+            String row = DEVICE_HEADER + "d4,north,thermostat,3," + number;
+            assertThatThrownBy(() -> importMapped(row, mapping))
+                    .as(number)
+                    .hasMessageContaining("{exact_numbers: true}");
+        }
+        assertThat(importMapped(DEVICE_HEADER + "d4,north,thermostat,3,7", mapping.replace("exact", "exact_numbers"))
+                        .newCount())
+                .isOne();
+    }
+
+    private ImportReport importMapped(String file, String mapping) throws IOException {
+        return importDevices(
+                services,
+                RegistryCluster.createUpload(
+                        createCaller(), "devices.csv", file, Mappers.YAML.readValue(mapping, ColumnMapping.class)));
     }
 
     private static ExemptionRequest createHomeExemption(String homeId) {

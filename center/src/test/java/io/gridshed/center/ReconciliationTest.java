@@ -61,7 +61,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -524,9 +523,7 @@ class ReconciliationTest {
     @Test
     void sendsAnExemptionWhileAnEarlierOneIsNotYetInEffect() throws IOException {
         byte[] file = "device_id,region,device_type,rated_kw\nd1,north,battery,5\nd2,north,battery,5\n".getBytes(UTF_8);
-        services.importer()
-                .importDevices(
-                        RegistryCluster.createCaller(), "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        RegistryCluster.importDevices(services, new ByteArrayInputStream(file));
         north.exemptionsInEffect = new CompletableFuture<>();
 
         exemptDevice(shortTimeoutServices, "d1");
@@ -551,9 +548,7 @@ class ReconciliationTest {
                 .map(deviceId -> deviceId + ",north,battery,5\n")
                 .collect(Collectors.joining("", "device_id,region,device_type,rated_kw\n", ""))
                 .getBytes(UTF_8);
-        services.importer()
-                .importDevices(
-                        RegistryCluster.createCaller(), "devices.csv", new ByteArrayInputStream(file), false, _ -> {});
+        RegistryCluster.importDevices(services, new ByteArrayInputStream(file));
         north.exemptionsInEffect = new CompletableFuture<>();
         reconciler.close();
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -579,24 +574,12 @@ class ReconciliationTest {
         var endOfUpload = new FilterInputStream(InputStream.nullInputStream()) {
             @Override
             public void close() throws IOException {
-                shortTimeoutServices
-                        .importer()
-                        .importDevices(
-                                RegistryCluster.createCaller(),
-                                "limits.csv",
-                                new ByteArrayInputStream(limits),
-                                false,
-                                _ -> {});
+                RegistryCluster.importDevices(shortTimeoutServices, new ByteArrayInputStream(limits));
             }
         };
 
-        services.importer()
-                .importDevices(
-                        RegistryCluster.createCaller(),
-                        "ratings.csv",
-                        new SequenceInputStream(new ByteArrayInputStream(ratings), endOfUpload),
-                        false,
-                        _ -> {});
+        RegistryCluster.importDevices(
+                services, new SequenceInputStream(new ByteArrayInputStream(ratings), endOfUpload));
 
         assertThat(north.appliedChanges)
                 .flatMap(RegionInputs::listEnrolledDevices)
@@ -705,15 +688,8 @@ class ReconciliationTest {
     }
 
     private static ImportReport importFile(CenterServices center, byte[] file) throws IOException {
-        List<ImportReport> reports = new ArrayList<>();
-        center.importer()
-                .importDevices(
-                        RegistryCluster.createCaller(),
-                        "devices.csv",
-                        new ByteArrayInputStream(file),
-                        false,
-                        reports::add);
-        return reports.getLast();
+
+        return RegistryCluster.importDevices(center, new ByteArrayInputStream(file));
     }
 
     private void startReconciler(RegionLinks links) {

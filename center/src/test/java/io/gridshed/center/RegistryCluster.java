@@ -11,9 +11,10 @@ import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.ExemptionImporter;
+import io.gridshed.center.service.FileUpload;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.ImportReport;
@@ -31,10 +32,10 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -105,21 +106,38 @@ final class RegistryCluster implements Closeable {
     }
 
     static ImportReport importDevices(CenterServices center, Caller caller, String file) throws IOException {
-        List<ImportReport> reports = new ArrayList<>();
-        center.importer()
-                .importDevices(
-                        caller, "devices.csv", new ByteArrayInputStream(file.getBytes(UTF_8)), false, reports::add);
-        return reports.getLast();
+        return importDevices(center, createUpload(caller, "devices.csv", file, ColumnMapping.EMPTY));
+    }
+
+    static ImportReport importDevices(CenterServices center, InputStream file) throws IOException {
+        return importDevices(
+                center,
+                new FileUpload(
+                        new FileUpload.Options(
+                                createCaller(), "devices.csv", false, ColumnMapping.EMPTY, null, List.of()),
+                        file));
+    }
+
+    static ImportReport importDevices(CenterServices center, FileUpload upload) throws IOException {
+        var output = new ByteArrayOutputStream();
+        center.importer().importDevices(upload, output);
+        return Mappers.JSON.readValue(output.toString(UTF_8).lines().toList().getLast(), ImportReport.class);
     }
 
     static ExemptionImportReport importExemptions(CenterServices center, String file) throws IOException {
+        return importExemptions(center, createUpload(createCaller(), "medical.csv", file, ColumnMapping.EMPTY));
+    }
+
+    static ExemptionImportReport importExemptions(CenterServices center, FileUpload upload) throws IOException {
         var output = new ByteArrayOutputStream();
-        center.exemptionImporter()
-                .importExemptions(
-                        new ExemptionImporter.Options("admin", "medical.csv", null, false),
-                        new ByteArrayInputStream(file.getBytes(UTF_8)),
-                        output);
+        center.exemptionImporter().importExemptions(upload, output);
         return Mappers.JSON.readValue(output.toString(UTF_8).lines().toList().getLast(), ExemptionImportReport.class);
+    }
+
+    static FileUpload createUpload(Caller caller, String fileName, String file, ColumnMapping mapping) {
+        return new FileUpload(
+                new FileUpload.Options(caller, fileName, false, mapping, null, List.of()),
+                new ByteArrayInputStream(file.getBytes(UTF_8)));
     }
 
     static Caller createCaller() {

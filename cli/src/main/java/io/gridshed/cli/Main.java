@@ -13,6 +13,7 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.device.DeviceCommand;
 import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.HomeCommand;
+import io.gridshed.cli.device.MappingCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.fleet.FleetCommand;
@@ -71,6 +72,7 @@ public final class Main {
             HomeCommand.class,
             ExemptionCommand.class,
             ProgramCommand.class,
+            MappingCommand.class,
             RegionCommand.class,
             TokenCommand.class,
             AuditCommand.class,

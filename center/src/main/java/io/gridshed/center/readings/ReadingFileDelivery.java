@@ -16,8 +16,6 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -31,9 +29,7 @@ final class ReadingFileDelivery {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
     private final SeekableByteChannel batches;
-    private final Map<String, Long> readingCountByRegion;
-    private final long unownedCount;
-    private final List<String> unownedProblems;
+    private final ReadingFileParser.Summary summary;
     private final UnaryOperator<ReadingFileBatch> batchCompleter;
     private final Function<String, SiteCaller> regionClients;
     private final OutputStream reportOutput;
@@ -43,16 +39,12 @@ final class ReadingFileDelivery {
     /** @param batchCompleter adds the fields that all batches of the request share */
     ReadingFileDelivery(
             SeekableByteChannel batches,
-            Map<String, Long> readingCountByRegion,
-            long unownedCount,
-            List<String> unownedProblems,
+            ReadingFileParser.Summary summary,
             UnaryOperator<ReadingFileBatch> batchCompleter,
             Function<String, SiteCaller> regionClients,
             OutputStream reportOutput) {
         this.batches = batches;
-        this.readingCountByRegion = readingCountByRegion;
-        this.unownedCount = unownedCount;
-        this.unownedProblems = unownedProblems;
+        this.summary = summary;
         this.batchCompleter = batchCompleter;
         this.regionClients = regionClients;
         this.reportOutput = reportOutput;
@@ -91,23 +83,25 @@ final class ReadingFileDelivery {
     }
 
     void sendReport(@Nullable Outcome outcome, @Nullable String detail) throws IOException {
-        long readingCount = readingCountByRegion.values().stream()
-                .mapToLong(Long::longValue)
-                .sum();
+
         new ReadingFileReport(
                         outcome,
                         detail,
-                        readingCount + unownedCount,
+                        summary.countReadings(),
                         storedCount,
                         totals.getCountedCount(),
                         totals.getRepeatedCount(),
                         totals.getConflictCount(),
                         totals.getImpossibleCount(),
-                        unownedCount,
-                        Stream.concat(unownedProblems.stream(), totals.getProblemsList().stream())
+                        summary.unownedCount(),
+                        Stream.concat(summary.unownedProblems().stream(), totals.getProblemsList().stream())
                                 .limit(ReadingFileReport.MAX_PROBLEM_COUNT)
                                 .toList(),
-                        readingCountByRegion)
+                        summary.readingCountByRegion(),
+                        summary.estimatedCount(),
+                        summary.missingCount(),
+                        summary.skippedCount(),
+                        summary.ignoredColumns())
                 .writeLine(reportOutput);
     }
 

@@ -4,20 +4,21 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.readings.ReadingColumns;
 import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingRows;
+import io.gridshed.client.readings.ReadingRows.Quality;
+import io.gridshed.client.readings.ReadingRows.Row;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.readings.EnergySplit;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,9 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of one readings file into batches by region. A row without an energy is skipped. */
+/** Turns the rows of one readings file into batches by region. A missing reading is skipped. */
 final class ReadingFileParser {
     /** Few enough that each region's corrections fit into one batch, and so apply atomically. */
     static final int MAX_CORRECTION_COUNT = 40_000;
@@ -41,7 +41,7 @@ final class ReadingFileParser {
     private final CsvReader reader;
     private final Options options;
     private final OutputStream output;
-    private final ReadingColumns columns;
+
     private final ReadingChunk.Builder chunk;
     private final ReadingFileBatch.Run.Builder run = ReadingFileBatch.Run.newBuilder();
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
@@ -54,17 +54,30 @@ final class ReadingFileParser {
     private long runOwnerEndMillis;
 
     private long unownedCount;
+    private Quality runQuality = Quality.ACTUAL;
     private int runRowCount;
     private long runPartition;
     private long runEndInterval;
 
     /** @param periodFinder maps a device identifier to its ownership periods, if it is enrolled */
-    record Options(
-            ReadingGrid grid,
-            @Nullable ZoneId timeZone,
-            @Nullable DateFormat dateFormat,
-            boolean isCorrection,
-            Function<String, Optional<OwnershipPeriods>> periodFinder) {}
+    record Options(ReadingGrid grid, boolean isCorrection, Function<String, Optional<OwnershipPeriods>> periodFinder) {}
+
+    /** @param unownedCount the rows that are in no batch, because no one region owns all of their intervals */
+    record Summary(
+            Map<String, Long> readingCountByRegion,
+            long unownedCount,
+            List<String> unownedProblems,
+            long estimatedCount,
+            long missingCount,
+            long skippedCount,
+            List<String> ignoredColumns) {
+        long countReadings() {
+            return unownedCount
+                    + readingCountByRegion.values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum();
+        }
+    }
 
     private record ReadingKey(String deviceId, long startMillis) {}
 
@@ -78,74 +91,87 @@ final class ReadingFileParser {
         this.reader = reader;
         this.options = options;
         this.output = output;
-        columns = new ReadingColumns(reader, options.timeZone(), options.dateFormat());
+
         chunk = new ReadingChunk.Builder(options.grid().getIntervalSeconds());
     }
 
-    /** Reads all rows and returns the number of readings by region. Throws at the first defect. */
-    Map<String, Long> parseRows() throws IOException {
-        while (reader.nextRow()) {
-            if (!columns.isMissing()) {
-                parseRow();
-            } else if (options.isCorrection()) {
-                throw columns.getEnergyColumn().createError("is empty; a correction needs a value");
+    /** Reads all rows, and throws at the first defect. */
+    Summary parseRows() throws IOException {
+        var rows = new ReadingRows(reader);
+        long[] countByQuality = new long[Quality.values().length];
+        for (Row row = rows.readRow(); row != null; row = rows.readRow()) {
+            countByQuality[row.quality().ordinal()]++;
+            if (options.isCorrection() && row.quality() != Quality.ACTUAL) {
+                throw reader.createError(
+                        row.lineNumber(),
+                        "the reading is empty, missing or estimated; a correction needs an actual value");
+            }
+            if (row.quality() != Quality.MISSING) {
+                addRow(row);
             }
         }
         finishRun();
         if (readingCountByRegion.isEmpty() && unownedCount == 0) {
-            throw reader.createError("no reading follows the header");
+            throw reader.createError("no reading follows the header, apart from missing and skipped ones");
         }
         for (PartialBatch partial : partialBatches.values()) {
             partial.batch.build().writeDelimitedTo(output);
         }
-        return readingCountByRegion;
+        return new Summary(
+                readingCountByRegion,
+                unownedCount,
+                unownedProblems,
+                countByQuality[Quality.ESTIMATED.ordinal()],
+                countByQuality[Quality.MISSING.ordinal()],
+                rows.getSkippedCount(),
+                reader.getIgnoredColumns());
     }
 
-    /** Returns the number of rows that are in no batch, because no one region owns all of their intervals. */
-    long getUnownedCount() {
-        return unownedCount;
-    }
-
-    /** Describes the first of those rows. */
-    List<String> listUnownedProblems() {
-        return List.copyOf(unownedProblems);
-    }
-
-    private void parseRow() throws IOException {
+    private void addRow(Row row) throws IOException {
         ReadingGrid grid = options.grid();
-        String deviceId = columns.getDeviceId();
-        int readingCount = parseReadingCount();
-        long firstInterval = parseFirstInterval();
-        int wattHours = columns.getWattHours();
-        if (!canExtendRun(deviceId, firstInterval, readingCount)) {
+        String deviceId = row.deviceId();
+        int readingCount = countReadings(row);
+        long firstInterval = getFirstInterval(row);
+        int wattHours = row.getWattHours();
+        if (!canExtendRun(row, firstInterval, readingCount)) {
             finishRun();
-            if (!selectOwner(
-                    deviceId, grid.getStartMillis(firstInterval), grid.getStartMillis(firstInterval + readingCount))) {
+            if (!selectOwner(row)) {
                 return;
             }
+            runQuality = row.quality();
             runPartition = grid.getPartition(firstInterval);
-            run.setDeviceId(deviceId).setFirstLine(reader.getLineNumber()).setReadingsPerRow(readingCount);
+            run.setDeviceId(deviceId).setFirstLine(row.lineNumber()).setReadingsPerRow(readingCount);
         }
         for (int offset = 0; offset < readingCount; offset++) {
             long startMillis = grid.getStartMillis(firstInterval + offset);
             if (options.isCorrection()) {
-                checkCorrection(new ReadingKey(deviceId, startMillis));
+                checkCorrection(new ReadingKey(deviceId, startMillis), row.lineNumber());
             }
             int partWattHours = (int) EnergySplit.getPartWattHours(wattHours, offset, readingCount);
             verify(
-                    chunk.tryAdd(startMillis, partWattHours, 0, 0, 0),
+                    chunk.tryAdd(
+                            startMillis,
+                            partWattHours,
+                            0,
+                            0,
+                            runQuality == Quality.ESTIMATED ? ReadingMarkers.ESTIMATE_INDEX : 0),
                     "line=%s does not fit its chunk",
-                    reader.getLineNumber());
+                    row.lineNumber());
         }
         runRowCount++;
         runEndInterval = firstInterval + readingCount;
     }
 
     /** Sets the region of the run that a row starts, and returns false if the row has no single owner. */
-    private boolean selectOwner(String deviceId, long startMillis, long endMillis) {
+    private boolean selectOwner(Row row) {
+        String deviceId = row.deviceId();
+        long startMillis = row.startMillis();
+        long endMillis = startMillis + row.intervalSeconds() * 1000L;
         OwnershipPeriods periods = options.periodFinder()
                 .apply(deviceId)
-                .orElseThrow(() -> columns.getDeviceIdColumn().createError("is not enrolled"));
+                .orElseThrow(() -> reader.createError(
+                        row.lineNumber(),
+                        "device_id='" + InvalidInputException.truncateValue(deviceId) + "' is not enrolled"));
         Optional<String> owner = periods.findOwner(startMillis);
         runOwnerEndMillis = periods.getNextChangeMillis(startMillis);
         if (owner.isPresent() && endMillis <= runOwnerEndMillis) {
@@ -153,6 +179,7 @@ final class ReadingFileParser {
             return true;
         }
         InvalidInputException problem = reader.createError(
+                row.lineNumber(),
                 owner.isPresent()
                         ? "device_id=%s left region=%s at %s, within the row; split the row there"
                                 .formatted(deviceId, owner.get(), Instant.ofEpochMilli(runOwnerEndMillis))
@@ -167,11 +194,12 @@ final class ReadingFileParser {
         return false;
     }
 
-    private boolean canExtendRun(String deviceId, long firstInterval, int readingCount) {
+    private boolean canExtendRun(Row row, long firstInterval, int readingCount) {
         return runRowCount > 0
-                && deviceId.equals(run.getDeviceId())
+                && row.deviceId().equals(run.getDeviceId())
+                && row.quality() == runQuality
                 && options.grid().getStartMillis(firstInterval + readingCount) <= runOwnerEndMillis
-                && reader.getLineNumber() == run.getFirstLine() + runRowCount
+                && row.lineNumber() == run.getFirstLine() + runRowCount
                 && readingCount == run.getReadingsPerRow()
                 && firstInterval == runEndInterval
                 && options.grid().getPartition(firstInterval) == runPartition
@@ -179,30 +207,34 @@ final class ReadingFileParser {
     }
 
     /** Returns how many intervals of the grid the row covers. */
-    private int parseReadingCount() {
+    private int countReadings(Row row) {
         int gridSeconds = options.grid().getIntervalSeconds();
-        int rowSeconds = columns.getIntervalSeconds();
+        int rowSeconds = row.intervalSeconds();
         if (rowSeconds % gridSeconds != 0 || rowSeconds > MAX_ROW_SECONDS) {
-            throw columns.getLengthColumn()
-                    .createError("must be a multiple of the cluster's reading_interval_s=%d, and at most %d"
-                            .formatted(gridSeconds, MAX_ROW_SECONDS));
+            throw reader.createError(
+                    row.lineNumber(),
+                    "interval_seconds=%d must be a multiple of the cluster's reading_interval_s=%d, and at most %d"
+                            .formatted(rowSeconds, gridSeconds, MAX_ROW_SECONDS));
         }
         return rowSeconds / gridSeconds;
     }
 
-    private long parseFirstInterval() {
+    private long getFirstInterval(Row row) {
         int gridSeconds = options.grid().getIntervalSeconds();
-        long startMillis = columns.getStartMillis();
+        long startMillis = row.startMillis();
         if (!options.grid().isAligned(startMillis, gridSeconds)) {
-            throw columns.getStartColumn().createError("is not a multiple of reading_interval_s=" + gridSeconds);
+            throw reader.createError(
+                    row.lineNumber(),
+                    "interval_start=" + Instant.ofEpochMilli(startMillis) + " is not a multiple of reading_interval_s="
+                            + gridSeconds);
         }
         return options.grid().getInterval(startMillis);
     }
 
-    private void checkCorrection(ReadingKey key) {
-        Long earlierLine = correctionLines.put(key, reader.getLineNumber());
+    private void checkCorrection(ReadingKey key, long lineNumber) {
+        Long earlierLine = correctionLines.put(key, lineNumber);
         if (earlierLine != null) {
-            throw reader.createError("corrects the same device and interval as line " + earlierLine);
+            throw reader.createError(lineNumber, "corrects the same device and interval as line " + earlierLine);
         }
         if (correctionLines.size() > MAX_CORRECTION_COUNT) {
             throw reader.createError("the file corrects more than " + MAX_CORRECTION_COUNT + " intervals; split it");

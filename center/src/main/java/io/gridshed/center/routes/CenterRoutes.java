@@ -3,16 +3,13 @@ package io.gridshed.center.routes;
 import io.gridshed.center.service.AuditService;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.CenterServices;
-import io.gridshed.center.service.DeviceImporter;
 import io.gridshed.center.service.DeviceService;
 import io.gridshed.center.service.EventService;
-import io.gridshed.center.service.ExemptionImporter;
 import io.gridshed.center.service.ExemptionService;
 import io.gridshed.center.service.ProgramService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TokenService;
 import io.gridshed.client.auth.Permission;
-import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.AuditEntry;
@@ -24,9 +21,7 @@ import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
-import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.ExemptionRequest;
-import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.ProgramDefinition;
@@ -40,8 +35,6 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.http.SearchText;
 import io.gridshed.server.registry.RegistryReader;
 import io.gridshed.server.registry.RegistryRoutes;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -50,18 +43,16 @@ import java.util.stream.Stream;
 
 /** Maps the center's services to HTTP routes, and sets the permission that each requires. */
 public final class CenterRoutes {
-    private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
-    private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
 
     private CenterRoutes() {}
 
     public static List<Route> createRoutes(CenterServices services) {
         return Stream.of(
                         createEventRoutes(services.events()),
-                        createDeviceRoutes(services.devices(), services.importer()),
+                        ImportRoutes.createRoutes(services),
+                        createDeviceRoutes(services.devices()),
                         createLimitRoutes(services.exemptions(), services.programs()),
                         RegistryRoutes.createRoutes(services.registry()),
-                        List.of(createExemptionImportRoute(services.exemptionImporter())),
                         createAuditRoutes(services.audit(), services.registry()),
                         createAdministrationRoutes(services))
                 .flatMap(List::stream)
@@ -152,19 +143,8 @@ public final class CenterRoutes {
                                         output)));
     }
 
-    private static List<Route> createDeviceRoutes(DeviceService devices, DeviceImporter importer) {
+    private static List<Route> createDeviceRoutes(DeviceService devices) {
         return List.of(
-                Route.defineRoute(
-                                "POST",
-                                "/v1/devices",
-                                Permission.ADMINISTER,
-                                "Enroll and update devices from a CSV file")
-                        .acceptStream(MediaTypes.CSV, MAX_DEVICE_FILE_BYTES)
-                        .addQueryParameter("dry_run", "If true, check the file and change nothing.")
-                        .addQueryParameter("file_name", "The name that errors and the audit log use.")
-                        .respondWith(
-                                new Route.Content(MediaTypes.JSON_LINES, ImportReport.class),
-                                (request, output) -> importDevices(importer, request, output)),
                 Route.defineRoute(
                                 "POST",
                                 "/v1/credential-exports",
@@ -239,29 +219,6 @@ public final class CenterRoutes {
                                 ProgramDefinition.class, request -> programs.listPrograms(request.getPageRequest())));
     }
 
-    private static Route createExemptionImportRoute(ExemptionImporter importer) {
-        return Route.defineRoute(
-                        "POST",
-                        "/v1/exemption-imports",
-                        Permission.IMPORT_EXEMPTIONS,
-                        "Add one exemption per row of a CSV file")
-                .acceptStream(MediaTypes.CSV, MAX_EXEMPTION_FILE_BYTES)
-                .addQueryParameter("dry_run", "If true, check the file and change nothing.")
-                .addQueryParameter("file_name", "The name that errors and the audit log use.")
-                .addQueryParameter("date_format", "MM/DD/YYYY or DD/MM/YYYY, if the file's dates permit both.")
-                .respondWith(
-                        new Route.Content(MediaTypes.JSON_LINES, ExemptionImportReport.class), (request, output) -> {
-                            var options = new ExemptionImporter.Options(
-                                    request.getPrincipal().name(),
-                                    request.findQueryParameter("file_name").orElse("request body"),
-                                    request.findQueryParameter("date_format")
-                                            .map(DateFormat::parseFormat)
-                                            .orElse(null),
-                                    request.getBooleanQueryParameter("dry_run"));
-                            importer.importExemptions(options, request.openBody(), output);
-                        });
-    }
-
     private static List<Route> createAuditRoutes(AuditService audit, RegistryReader registry) {
         String searchDescription = "Part of a principal, action, request_id, detail or subject, in any letter case.";
         return List.of(
@@ -331,16 +288,6 @@ public final class CenterRoutes {
                             request.getBooleanQueryParameter("exemptions_reconciled"),
                             listResultVersions.apply(region));
                 });
-    }
-
-    private static void importDevices(DeviceImporter importer, Request request, OutputStream output)
-            throws IOException {
-        importer.importDevices(
-                Caller.fromRequest(request),
-                request.findQueryParameter("file_name").orElse("request body"),
-                request.openBody(),
-                request.getBooleanQueryParameter("dry_run"),
-                report -> report.writeLine(output));
     }
 
     private static <T> Route defineChange(

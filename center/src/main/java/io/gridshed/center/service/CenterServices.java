@@ -20,6 +20,7 @@ public record CenterServices(
         ExemptionImporter exemptionImporter,
         RegistryReader registry,
         ProgramService programs,
+        MappingService mappings,
         TokenService tokens,
         AuditService audit,
         RegionService regions) {
@@ -34,6 +35,7 @@ public record CenterServices(
                 new ExemptionImporter(context, settings, replica, links),
                 new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),
+                new MappingService(replica),
                 new TokenService(
                         settings, replica, new TokenAuthority(context.secrets().readTokenSecrets())),
                 new AuditService(replica),

@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.csv.Unit;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
@@ -69,7 +70,10 @@ final class ComfortColumns {
         if (column.isEmpty()) {
             return 0;
         }
-        double limit = column.getDouble();
+        // One column holds temperatures and percentages, and its declared unit concerns one of the two.
+        Unit unit = type == DeviceType.BATTERY || type == DeviceType.EV_CHARGER ? Unit.PERCENT : Unit.CELSIUS;
+        double limit = column.getQuantity(
+                column.findUnit().filter(unit::isConvertibleTo).orElse(unit), unit);
         Optional<String> defect = findDefect(limit, type, isMinimum);
         if (defect.isPresent()) {
             throw column.createError(defect.get());
@@ -87,7 +91,8 @@ final class ComfortColumns {
 
     private static Optional<String> findCelsiusDefect(double celsius, int maxCelsius) {
         return celsius < 0 || celsius > maxCelsius
-                ? Optional.of("must be from 0 to " + maxCelsius + " degrees Celsius; convert degrees Fahrenheit")
+                ? Optional.of("must be from 0 to " + maxCelsius
+                        + " degrees Celsius; convert degrees Fahrenheit, or declare that unit with --mapping")
                 : Optional.empty();
     }
 

@@ -3,13 +3,13 @@ package io.gridshed.center.service;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.device.Spellings;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class ConcurrentSpellingCheck {
     private final String columnName;
+    private final ToLongFunction<String> computeHash;
     private final Function<DeviceRecord, String> getEnrolledId;
     private final Function<Restriction, List<String>> getExemptIds;
     private final long[] foldedHashes;
@@ -26,10 +27,12 @@ final class ConcurrentSpellingCheck {
     /** @param foldedHashes of the file's identifiers that had no other spelling; this object owns the array */
     ConcurrentSpellingCheck(
             String columnName,
+            ToLongFunction<String> computeHash,
             Function<DeviceRecord, String> getEnrolledId,
             Function<Restriction, List<String>> getExemptIds,
             long[] foldedHashes) {
         this.columnName = columnName;
+        this.computeHash = computeHash;
         this.getEnrolledId = getEnrolledId;
         this.getExemptIds = getExemptIds;
         this.foldedHashes = foldedHashes;
@@ -49,7 +52,7 @@ final class ConcurrentSpellingCheck {
         int[] exactHashes = new int[foldedHashes.length];
         return streamIds(replica)
                 .filter(id -> {
-                    int position = Arrays.binarySearch(foldedHashes, Spellings.computeFoldedHash(id));
+                    int position = Arrays.binarySearch(foldedHashes, computeHash.applyAsLong(id));
                     int exactHash = id.hashCode() == 0 ? 1 : id.hashCode();
                     if (position >= 0 && exactHashes[position] == 0) {
                         exactHashes[position] = exactHash;
@@ -57,12 +60,12 @@ final class ConcurrentSpellingCheck {
                     return position >= 0 && exactHashes[position] != exactHash;
                 })
                 .findFirst()
-                .map(id -> describeConflict(Spellings.computeFoldedHash(id), replica));
+                .map(id -> describeConflict(computeHash.applyAsLong(id), replica));
     }
 
     private String describeConflict(long foldedHash, CenterReplica replica) {
         List<String> spellings = streamIds(replica)
-                .filter(id -> Spellings.computeFoldedHash(id) == foldedHash)
+                .filter(id -> computeHash.applyAsLong(id) == foldedHash)
                 .distinct()
                 .toList();
         return ("The file is committed, but a concurrent request used another spelling: %s has the spellings %s."

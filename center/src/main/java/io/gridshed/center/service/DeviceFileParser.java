@@ -7,9 +7,9 @@ import com.google.common.collect.Maps;
 import io.gridshed.center.service.DeviceRows.Change;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.csv.Unit;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
-import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Checks each row of a device file by itself and against the directory. {@link DeviceIdentifierCheck} compares the rows. */
@@ -48,7 +49,8 @@ final class DeviceFileParser {
     private final Set<String> programs;
     private final DeviceDirectory directory;
     private final int initialDeviceCount;
-    private final DeviceRows rows = new DeviceRows();
+    private final Predicate<DeviceRecord> isExempt;
+    private final DeviceRows rows;
     private final Column deviceId;
     private final Column region;
     private final Column deviceType;
@@ -56,7 +58,7 @@ final class DeviceFileParser {
     private final GroupColumn homeId;
     private final GroupColumn substation;
     private final GroupColumn feeder;
-    private final GroupColumn program;
+    private final Column program;
     private final ComfortColumns comfort;
     private final EligibilityColumns eligibility;
     private final MeteringColumns metering;
@@ -65,9 +67,15 @@ final class DeviceFileParser {
      * What the rows are checked against.
      *
      * @param initialDeviceCount the size of the directory before the first row. A device that another import adds later is new in
-     *     every row, so that its rows are compared with each other.
+     * every row, so that its rows are compared with each other.
+     * @param isExempt whether an exemption in force covers a device
      */
-    record Registry(List<String> regions, Set<String> programs, DeviceDirectory directory, int initialDeviceCount) {}
+    record Registry(
+            List<String> regions,
+            Set<String> programs,
+            DeviceDirectory directory,
+            int initialDeviceCount,
+            Predicate<DeviceRecord> isExempt) {}
 
     /** An optional column that names a group of devices. */
     private record GroupColumn(CsvReader reader, Column column, SpellingCheck.Batch newNames) {
@@ -88,10 +96,12 @@ final class DeviceFileParser {
 
     DeviceFileParser(CsvReader reader, Registry registry) {
         this.reader = reader;
+        rows = new DeviceRows(reader.getMapping());
         programs = registry.programs();
         regions = registry.regions();
         directory = registry.directory();
         initialDeviceCount = registry.initialDeviceCount();
+        isExempt = registry.isExempt();
         deviceId = reader.getColumn("device_id");
         region = reader.getColumn("region");
         deviceType = reader.getColumn("device_type");
@@ -99,7 +109,7 @@ final class DeviceFileParser {
         homeId = new GroupColumn(reader, "home_id", rows.newHomeIds);
         substation = new GroupColumn(reader, "substation", rows.newSubstations);
         feeder = new GroupColumn(reader, "feeder", rows.newFeeders);
-        program = new GroupColumn(reader, "program", rows.newPrograms);
+        program = reader.getColumn("program");
         comfort = new ComfortColumns(reader);
         metering = new MeteringColumns(reader);
         eligibility = new EligibilityColumns(reader);
@@ -107,16 +117,7 @@ final class DeviceFileParser {
 
     /** Refuses a misnamed column, and returns the numbers of the record fields whose columns the file lacks. */
     List<Integer> checkHeader() {
-        ExemptionColumns.checkHomeColumn(reader);
-        reader.checkNoNearMiss("substation", "substation");
-        reader.checkNoNearMiss("feeder", "feeder|circuit");
-        reader.checkNoNearMiss("program", "program");
-        reader.checkNoNearMiss(
-                "comfort_min", "comfort(?!.*max)|reserve|min.*(temp|soc|charge|setpoint)|(temp|soc|setpoint).*min");
-        reader.checkNoNearMiss("comfort_max", "comfort|max.*(temp|soc|setpoint)|(temp|soc|setpoint).*max");
-        reader.checkNoNearMiss("meter_min_kw", "^metermin|exportlimit");
-        reader.checkNoNearMiss("meter_max_kw", "^metermax|importlimit");
-        reader.checkNoNearMiss("metering", "meter(ing|ed|type|kind)");
+        reader.checkSimilarNames();
         return List.copyOf(Maps.filterKeys(
                         FIELD_BY_OPTIONAL_COLUMN,
                         name -> !reader.getColumn(name).isPresent())
@@ -126,15 +127,9 @@ final class DeviceFileParser {
     /** Parses the reader's rows up to the first defect. */
     DeviceRows parseRows() throws IOException {
         try {
-            boolean isLastRowShort = false;
             while (reader.nextRow()) {
                 parseRow();
-                isLastRowShort = reader.lacksCell();
-                rows.shortRowCount += isLastRowShort ? 1 : 0;
-                rows.doesLastRowLackStoredCell = reader.lacksRequestedCell();
-                rows.storedCellGapCount += rows.doesLastRowLackStoredCell ? 1 : 0;
             }
-            rows.endsWithinRow = isLastRowShort && reader.endsWithoutLineBreak();
         } catch (InvalidInputException e) {
             rows.defect = e;
         }
@@ -144,10 +139,18 @@ final class DeviceFileParser {
 
     /** A column that the file lacks keeps the value of an enrolled device. */
     private void parseRow() {
-        eligibility.checkRow();
         String id = checkIdentifier(deviceId, deviceId.getText());
-        String regionName = parseRegion();
         int index = directory.findDeviceIndex(id);
+        if (!eligibility.checkActive()) {
+            if (index != DeviceIdTable.NOT_FOUND
+                    && !directory.getFinalRegion(index).isEmpty()) {
+                throw deviceId.createError(
+                        "is skipped by the mapping, but is enrolled and could be curtailed; use 'device remove' first");
+            }
+            rows.rowCountByChange[Change.SKIPPED.ordinal()]++;
+            return;
+        }
+        String regionName = parseRegion();
         if (index == DeviceIdTable.NOT_FOUND || index >= initialDeviceCount) {
             rows.newDeviceIds.addId(id, reader.getLineNumber());
             rows.addRow(
@@ -169,11 +172,12 @@ final class DeviceFileParser {
         if (!device.equals(enrolled) || currentRegion.isEmpty()) {
             checkRetainedLimits(enrolled, device);
         }
-        if (reader.lacksRequestedCell()
+        if (reader.endsWithinRow()
                 && !device.getAllFields()
                         .keySet()
                         .containsAll(enrolled.getAllFields().keySet())) {
-            rows.clearingLineNumber = reader.getLineNumber();
+            throw reader.createError(
+                    "the file ends within this row, which clears a value; if it is complete, end it with a line break");
         }
         if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_RELEASING) {
             rows.releasingRegions.add(directory.getRegion(index));
@@ -223,7 +227,7 @@ final class DeviceFileParser {
         DeviceType type = DeviceType.findByName(deviceType.getText())
                 .orElseThrow(() -> deviceType.createError(
                         "is not one of " + Lists.transform(DeviceType.ALL, DeviceType::getExternalName)));
-        double kilowatts = ratedKw.getDouble();
+        double kilowatts = ratedKw.getQuantity(Unit.KW);
         if (kilowatts < 0 || kilowatts > MAX_RATED_KW) {
             throw ratedKw.createError("must be from 0 to " + (int) MAX_RATED_KW + " kW");
         }
@@ -240,14 +244,16 @@ final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         metering.parseInto(device);
-        return device.build();
+        DeviceRecord record = device.build();
+        eligibility.checkProtection(() -> isExempt.test(record));
+        return record;
     }
 
     /** A device of an undefined program would have no limits. */
     private String parseProgram(String enrolledName) {
-        String name = program.parseName(enrolledName);
+        String name = program.isPresent() ? readName(program) : enrolledName;
         if (!name.isEmpty() && !name.equals(enrolledName) && !programs.contains(name)) {
-            throw program.column().createError("is not one of " + programs + "; define it first with 'program set'");
+            throw program.createError("is not one of " + programs + "; define it first with 'program set'");
         }
         return name;
     }
@@ -264,6 +270,7 @@ final class DeviceFileParser {
             throw column.createError(
                     "must have at most " + DeviceIdTable.MAX_ID_BYTES + " bytes and no control character");
         }
+        column.checkPattern();
         return text;
     }
 }

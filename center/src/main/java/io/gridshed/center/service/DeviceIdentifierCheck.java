@@ -21,7 +21,6 @@ final class DeviceIdentifierCheck {
     private final SpellingCheck homeIds;
     private final SpellingCheck substations;
     private final SpellingCheck feeders;
-    private final SpellingCheck programs;
 
     DeviceIdentifierCheck(CsvReader reader, DeviceDirectory directory) {
         this.reader = reader;
@@ -30,7 +29,6 @@ final class DeviceIdentifierCheck {
         homeIds = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
         substations = new SpellingCheck(reader, "substation", DeviceRecord::getSubstation);
         feeders = new SpellingCheck(reader, "feeder", DeviceRecord::getFeeder);
-        programs = new SpellingCheck(reader, "program", DeviceRecord::getProgram);
     }
 
     /** Compares {@code rows} with each other and with all earlier rows, and throws the defect with the lowest line number. */
@@ -40,8 +38,7 @@ final class DeviceIdentifierCheck {
                         deviceIds.addIds(rows.newDeviceIds, /* isUnique= */ true, Integer.MAX_VALUE),
                         homeIds.addIds(rows.newHomeIds, /* isUnique= */ false, Integer.MAX_VALUE),
                         substations.addIds(rows.newSubstations, /* isUnique= */ false, MAX_LABEL_COUNT),
-                        feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT),
-                        programs.addIds(rows.newPrograms, /* isUnique= */ false, MAX_LABEL_COUNT))
+                        feeders.addIds(rows.newFeeders, /* isUnique= */ false, MAX_LABEL_COUNT))
                 .flatMap(Optional::stream)
                 .min(Comparator.comparingInt(RowDefect::lineNumber));
         if (defect.isPresent()) {
@@ -64,7 +61,7 @@ final class DeviceIdentifierCheck {
     }
 
     long getHeapBytes() {
-        return Stream.of(deviceIds, homeIds, substations, feeders, programs)
+        return Stream.of(deviceIds, homeIds, substations, feeders)
                 .mapToLong(SpellingCheck::getHeapBytes)
                 .sum();
     }

@@ -2,8 +2,6 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -25,7 +23,7 @@ import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -34,7 +32,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Imports device files: checks the whole file, commits its batches, and waits for the regions to confirm them. */
@@ -52,15 +49,9 @@ public final class DeviceImporter {
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
-    private final RequestRunner runner;
+
     private final int minKeyGeneration;
     private final Semaphore importPermit = new Semaphore(1);
-
-    /** Receives the reports of an import. The last has an outcome. */
-    @FunctionalInterface
-    public interface ReportListener {
-        void acceptReport(ImportReport report) throws IOException;
-    }
 
     private record AuditDetail(String fileName, long newCount, long updatedCount) {}
 
@@ -69,14 +60,16 @@ public final class DeviceImporter {
         this.context = context;
         this.settings = settings;
         this.replica = replica;
-        runner = new RequestRunner(replica);
+
         minKeyGeneration = new DeviceKeyDeriver(context.secrets().readDeviceSecret()).getMinNewGeneration();
     }
 
     /** Throws before the first report if the file is invalid, and has then changed nothing. */
-    public void importDevices(
-            Caller caller, String fileName, InputStream file, boolean isDryRun, ReportListener listener)
-            throws IOException {
+    public void importDevices(FileUpload upload, OutputStream output) throws IOException {
+        var lifecycle = new ImportLifecycle(replica, settings.exemptionTimeout(), "import_devices", upload, output);
+        if (lifecycle.answerReplay()) {
+            return;
+        }
         if (!importPermit.tryAcquire()) {
             throw ProblemType.OVERLOADED.createException("Another import is running on this node");
         }
@@ -88,8 +81,7 @@ public final class DeviceImporter {
             }
             long initialSequence = replica.readState(state -> state.getOutbox().getLastSequence());
             long auditSequence = replica.readState(state -> state.getAuditLog().getLastSequence());
-            var hashedFile = new HashingInputStream(Hashing.sha256(), file);
-            try (CsvReader reader = CsvReader.openReader(hashedFile, fileName, DeviceFileParser.REQUIRED_COLUMNS)) {
+            try (CsvReader reader = upload.openReader(DeviceFileParser.REQUIRED_COLUMNS)) {
                 Set<String> programs = replica
                         .readState(state -> state.getPolicies().listPrograms())
                         .stream()
@@ -100,18 +92,20 @@ public final class DeviceImporter {
                         regions,
                         programs,
                         replica.readState(CenterState::getDirectory),
-                        ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
+                        () -> ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             }
-            var run = new ImportRun(staged, isDryRun, listener);
-            if (isDryRun) {
-                run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", 0);
+            var run = new ImportRun(staged, lifecycle);
+            if (upload.getOptions().isDryRun()) {
+                run.createReport(Outcome.ACKNOWLEDGED, ImportLifecycle.DRY_RUN_DETAIL, 0)
+                        .writeLine(output);
             } else {
+                Caller caller = upload.getOptions().caller();
                 ImportAttempt attempt = ImportAttempt.newBuilder()
-                        .setFileHash(hashedFile.hash().toString())
+                        .setFileHash(upload.computeFileHash())
                         .setStartSequence(auditSequence)
                         .setCaller(caller.principal() + " " + caller.requestId())
                         .build();
-                run.commitFile(caller.principal(), fileName, attempt, initialSequence);
+                run.commitFile(attempt, initialSequence);
             }
         } finally {
             importPermit.release();
@@ -120,8 +114,8 @@ public final class DeviceImporter {
 
     private final class ImportRun {
         private final StagedImport staged;
-        private final boolean isDryRun;
-        private final ReportListener listener;
+        private final ImportLifecycle lifecycle;
+        private final FileUpload.Options options;
         private final Set<String> regions;
         private long committedCount;
         private int committedBatchCount;
@@ -131,60 +125,52 @@ public final class DeviceImporter {
 
         private record Append(String region, int deviceCount, CompletableFuture<AppliedEntry> result) {}
 
-        ImportRun(StagedImport staged, boolean isDryRun, ReportListener listener) {
+        ImportRun(StagedImport staged, ImportLifecycle lifecycle) {
             this.staged = staged;
-            this.isDryRun = isDryRun;
-            this.listener = listener;
+            this.lifecycle = lifecycle;
+            options = lifecycle.upload().getOptions();
             regions = new TreeSet<>(Sets.union(staged.getRowCountByRegion().keySet(), staged.getReleasingRegions()));
         }
 
         /** @param initialSequence the outbox's last sequence before the file was checked */
-        void commitFile(String principal, String fileName, ImportAttempt attempt, long initialSequence)
-                throws IOException {
-            String requestId = runner.recordAction(
-                    principal,
-                    "import_devices",
-                    new AuditDetail(
-                            fileName,
-                            staged.getRowCount(DeviceRows.Change.NEW),
-                            staged.getRowCount(DeviceRows.Change.UPDATED)));
+        void commitFile(ImportAttempt attempt, long initialSequence) throws IOException {
+            String requestId = options.caller().requestId();
+            lifecycle.bindKey(new AuditDetail(
+                    options.fileName(),
+                    staged.getRowCount(DeviceRows.Change.NEW),
+                    staged.getRowCount(DeviceRows.Change.UPDATED)));
+            Decision completion;
             try {
                 commitBatches(requestId, attempt);
-                completeAttempt(attempt);
                 checkConcurrentSpellings(initialSequence);
+                // A former region judges the device's earlier readings by its meter range.
+                regions.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
+                // An unchanged row adds no item, but the item of the import that changed it may be undelivered.
+                regions.addAll(replica.readState(
+                        state -> state.getOutbox().findOutdatedFormerRegions(staged.getKnownDevices())));
+                // The adoptions, which carry the imported rows, enter the outbox only after the releases.
+                long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
+                replica.awaitCondition(
+                        settings.exemptionTimeout(),
+                        state -> state.getOutbox().computeBacklog(staged.getReleasingRegions(), lastSequence) == 0);
+                completion = lifecycle.createCompletion(createReport(null, null, 0), regions);
+                // An import that has skipped rows stays incomplete, so that it can be repeated under its key.
+                if (conflict == null) {
+                    replica.appendEntry(CenterEntry.newBuilder()
+                            .setImportDevices(DeviceBatch.newBuilder()
+                                    .setAttempt(attempt)
+                                    .setCompletesAttempt(true)
+                                    .setCompletion(completion)));
+                }
             } catch (LogUnavailableException | OutcomeUnknownException e) {
-                sendReport(
-                        Outcome.UNKNOWN,
-                        "The import is incomplete (" + e.getMessage() + "). Import the same file again.",
-                        Long.MAX_VALUE);
+                createReport(Outcome.UNKNOWN, ImportLifecycle.describeIncompleteImport(e.getMessage()), Long.MAX_VALUE)
+                        .writeLine(lifecycle.output());
                 return;
             }
-            // A former region judges the device's earlier readings by its meter range.
-            regions.addAll(replica.readState(state -> state.getOutbox().findPendingRegions(requestId)));
-            // An unchanged row adds no item, but the item of the import that changed it may be undelivered.
-            regions.addAll(
-                    replica.readState(state -> state.getOutbox().findOutdatedFormerRegions(staged.getKnownDevices())));
-            // The wait covers earlier items too, so that a repeated import is not acknowledged before the first one.
-            long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
-            boolean isDelivered = awaitDelivery(lastSequence);
-            if (isDelivered && !staged.getReleasingRegions().isEmpty()) {
-                // The adoptions, which carry the imported rows, have entered the outbox only now.
-                lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
-                isDelivered = awaitDelivery(lastSequence);
-            }
-            if (conflict != null) {
-                sendReport(Outcome.UNKNOWN, conflict, lastSequence);
-            } else if (isDelivered) {
-                sendReport(
-                        Outcome.ACKNOWLEDGED,
-                        isSuperseded ? "Another request with this key or file has completed the import." : null,
-                        lastSequence);
-            } else {
-                sendReport(
-                        Outcome.PENDING,
-                        "Committed at the center. Delivery to the pending regions continues.",
-                        lastSequence);
-            }
+            lifecycle.reportDelivery(
+                    completion,
+                    isSuperseded ? "Another request with this key or file has completed the import." : null,
+                    conflict);
         }
 
         private void commitBatches(String requestId, ImportAttempt attempt) throws IOException {
@@ -206,15 +192,6 @@ public final class DeviceImporter {
             }
             for (Append append : inFlight) {
                 awaitCommit(append);
-            }
-        }
-
-        /** An import that has skipped rows stays incomplete, so that it can be repeated under its key. */
-        private void completeAttempt(ImportAttempt attempt) {
-            if (conflict == null) {
-                replica.appendEntry(CenterEntry.newBuilder()
-                        .setImportDevices(
-                                DeviceBatch.newBuilder().setAttempt(attempt).setCompletesAttempt(true)));
             }
         }
 
@@ -246,50 +223,31 @@ public final class DeviceImporter {
             isSuperseded |= !decision.getRequestId().isEmpty();
             committedCount += append.deviceCount();
             committedBatchCount++;
-            sendProgress();
-        }
 
-        /** Waits for as long as the regions keep confirming batches. */
-        private boolean awaitDelivery(long lastSequence) throws IOException {
-            Function<CenterState, Long> computeBacklog =
-                    state -> state.getOutbox().computeBacklog(regions, lastSequence);
-            while (true) {
-                long backlog = replica.readState(computeBacklog);
-                if (backlog == 0) {
-                    return true;
-                }
-                if (!replica.awaitCondition(
-                        settings.exemptionTimeout(), state -> computeBacklog.apply(state) < backlog)) {
-                    return false;
-                }
-                sendProgress();
-            }
-        }
-
-        private void sendProgress() throws IOException {
             long nowNanos = context.timeSource().getMonotonicNanos();
             if (nowNanos - lastReportNanos >= PROGRESS_INTERVAL.toNanos()) {
                 lastReportNanos = nowNanos;
-                sendReport(null, null, Long.MAX_VALUE);
+                createReport(null, null, Long.MAX_VALUE).writeLine(lifecycle.output());
             }
         }
 
-        void sendReport(@Nullable Outcome outcome, @Nullable String detail, long lastSequence) throws IOException {
-            listener.acceptReport(replica.readState(state -> new ImportReport(
+        ImportReport createReport(@Nullable Outcome outcome, @Nullable String detail, long lastSequence) {
+            return replica.readState(state -> new ImportReport(
                     outcome,
                     detail,
-                    isDryRun,
+                    options.isDryRun(),
                     staged.getRowCount(),
                     staged.getRowCount(DeviceRows.Change.NEW),
                     staged.getRowCount(DeviceRows.Change.UPDATED),
                     staged.getRowCount(DeviceRows.Change.UNCHANGED),
+                    staged.getRowCount(DeviceRows.Change.SKIPPED),
                     committedCount,
                     state.getOutbox().countChanges(regions, lastSequence),
                     staged.getRowCountByRegion(),
                     regions.stream()
                             .filter(region -> state.getOutbox().countChanges(List.of(region), lastSequence) > 0)
                             .toList(),
-                    staged.getIgnoredColumns())));
+                    staged.getIgnoredColumns()));
         }
     }
 }

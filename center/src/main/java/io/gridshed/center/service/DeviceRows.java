@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -19,7 +20,8 @@ final class DeviceRows {
     enum Change {
         NEW,
         UPDATED,
-        UNCHANGED
+        UNCHANGED,
+        SKIPPED
     }
 
     /** The rows of one region. */
@@ -36,38 +38,27 @@ final class DeviceRows {
 
     final IntArrayList directoryIndexes = new IntArrayList();
     final IntArrayList directoryIndexLineNumbers = new IntArrayList();
-    final SpellingCheck.Batch newDeviceIds = new SpellingCheck.Batch();
-    final SpellingCheck.Batch newHomeIds = new SpellingCheck.Batch();
-    final SpellingCheck.Batch newSubstations = new SpellingCheck.Batch();
-    final SpellingCheck.Batch newFeeders = new SpellingCheck.Batch();
-    final SpellingCheck.Batch newPrograms = new SpellingCheck.Batch();
-
+    final SpellingCheck.Batch newDeviceIds;
+    final SpellingCheck.Batch newHomeIds;
+    final SpellingCheck.Batch newSubstations;
+    final SpellingCheck.Batch newFeeders;
     long lastLineNumber;
-
-    /** The rows that end before the header does. */
-    int shortRowCount;
-
-    /** The short rows that end before a stored column. */
-    int storedCellGapCount;
-
-    boolean doesLastRowLackStoredCell;
-
-    /** Whether the last row is short, and the file ends there without a line break. */
-    boolean endsWithinRow;
-
-    Change lastChange = Change.UNCHANGED;
-
-    /** The last short row that clears a value of an enrolled device, or 0. */
-    long clearingLineNumber;
 
     /** The defect of the row that follows these. */
     @Nullable
     InvalidInputException defect;
 
+    DeviceRows(ColumnMapping mapping) {
+        newDeviceIds = new SpellingCheck.Batch(mapping.getIdentifierRule("device_id"));
+        newHomeIds = new SpellingCheck.Batch(mapping.getIdentifierRule("home_id"));
+        newSubstations = new SpellingCheck.Batch(mapping.getIdentifierRule("substation"));
+        newFeeders = new SpellingCheck.Batch(mapping.getIdentifierRule("feeder"));
+    }
+
     void addRow(String region, DeviceRecord device, Change change) {
         RegionRows rows = rowsByRegion.computeIfAbsent(region, _ -> new RegionRows());
         rows.rowCount++;
-        lastChange = change;
+
         rowCountByChange[change.ordinal()]++;
         if (change != Change.UNCHANGED) {
             if (rows.changedRecords.isEmpty()

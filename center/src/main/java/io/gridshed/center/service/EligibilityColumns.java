@@ -1,123 +1,85 @@
 package io.gridshed.center.service;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
-import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.csv.KnownColumns;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
-/**
- * The extra columns of a device file that can say that a device must not be curtailed, such as a medical flag. An import
- * cannot store them, so it refuses a row in which they do.
- */
+/** The columns of a device file that say whether a device may be curtailed. An import stores none, so it must not drop one. */
 final class EligibilityColumns {
-    private static final String FLAG_SUFFIX = "(flag|ind(icator)?|status|yn|customer)";
-    private static final Pattern FLAG_NAME =
-            Pattern.compile("medic|life(support|sustain|saving)|vulnerab|oxygen|dialysis|ventilator"
-                    + "|(critical|essential|sensitive|protected|priority(?!loadgroup))(load|customer|care|service)"
-                    + "|critical(need|health|ill|condition|facility|" + FLAG_SUFFIX + "?$)"
-                    + "|special(need|care)|electric(ity|ally)?dependent"
-                    + "|^(is|has)?(mbl|lse(?!$)|psr|dme|med(base(line)?|alert|cert)?|protected)" + FLAG_SUFFIX + "?$"
-                    + "|exempt|opt(ed)?out|donot|exclu");
+    private static final Predicate<String> HAS_PROTECTIVE_TERM =
+            KnownColumns.matchSubstrings(KnownColumns.TABLE.protectiveTerms());
+    private static final Predicate<String> HAS_AMBIGUOUS_WORD =
+            KnownColumns.matchWords(KnownColumns.TABLE.ambiguousWords());
+    private static final Predicate<String> HAS_AMBIGUOUS_NAME_WORD =
+            KnownColumns.matchWords(KnownColumns.TABLE.ambiguousNameWords());
+    private static final Predicate<String> HAS_UNRELATED_WORD =
+            KnownColumns.matchWords(KnownColumns.TABLE.unrelatedWords());
 
-    /** These names also have other meanings, such as LSE for a load-serving entity, so the value decides. */
-    private static final Pattern AMBIGUOUS_NAME =
-            Pattern.compile("critical(?!peak|ity|firmware|software|update|temp)|^(is|has)?lse$");
-
-    /** A utility's own code for a kind of life-support equipment. No load-serving entity has such a name. */
-    private static final Pattern EQUIPMENT_CODE = Pattern.compile("(?i)[a-z]\\d?|\\d[a-z]?|ls\\d?");
-
-    private static final Pattern PROTECTIVE_VALUE = Pattern.compile(
-            FLAG_NAME.pattern()
-                    + "|^(y|t|true|x|lse|essential)$|^yes|cpap|bipap|respirat|nebuli|concentrator|pump|monitor|wheelchair|hospital");
-
-    private static final CharMatcher NON_ALPHANUMERIC =
-            CharMatcher.forPredicate(Character::isLetterOrDigit).negate();
-    private static final Pattern UNSET_FLAG = Pattern.compile("(?i)|n|no|none|n/a|f|false|0|-");
-    private static final Pattern STATUS_NAME =
-            Pattern.compile("status|enroll?(ed|ment$)|^(is)?active|eligible|^opt(ed)?in$");
-    private static final Pattern INACTIVE_STATUS = Pattern.compile(
-            "(?i)n|no|false|0|closed|disabled|removed"
-                    + "|(un|de|dis|in|not).?(enrol|activ|eligib).*|(cancel|suspend|terminat|withdr|exempt|medic|opt.*out|moved?.?out|vacant|deceased).*");
-
-    private final List<Column> flags;
-    private final List<Column> ambiguousFlags;
-    private final List<Column> codes;
-    private final List<Column> groups;
-    private final List<Column> statuses;
-    private final List<Column> participations;
-    private final List<Column> ignoredColumns;
+    private final List<Column> exemptFlags;
+    private final Map<Column, String> inactiveCodeByColumn = new LinkedHashMap<>();
+    private final Map<Column, Predicate<String>> isQuestionableByColumn = new LinkedHashMap<>();
 
     /** Call it after every stored column has been requested from {@code reader}. */
     EligibilityColumns(CsvReader reader) {
-        flags = reader.findIgnoredColumns(FLAG_NAME.asPredicate());
-        ambiguousFlags = reader.findIgnoredColumns(AMBIGUOUS_NAME.asPredicate());
-        codes = reader.findIgnoredColumns(name -> name.matches("(is|has)?lse"));
-        ignoredColumns = Stream.concat(
-                        reader.findIgnoredColumns(_ -> true).stream(), reader.findUnnamedColumns().stream())
-                .toList();
-        groups = reader.findIgnoredColumns(name -> name.contains("priorityloadgroup"));
-        participations = reader.findIgnoredColumns("participation"::equals);
-        statuses = reader.findIgnoredColumns(
-                STATUS_NAME.asPredicate().and(FLAG_NAME.asPredicate().negate()));
-    }
-
-    void checkRow() {
-        for (Column flag : flags) {
-            if (!UNSET_FLAG.matcher(flag.getOptionalText()).matches()) {
-                throw createFlagError(flag);
+        exemptFlags = reader.listColumns("exempt");
+        reader.listColumns("inactive").forEach(column -> inactiveCodeByColumn.put(column, "yes"));
+        reader.listColumns("active").forEach(column -> inactiveCodeByColumn.put(column, "no"));
+        for (Column column : reader.listUndeclaredColumns()) {
+            boolean isUnrelated = HAS_UNRELATED_WORD.test(column.getName());
+            Predicate<String> isQuestionable =
+                    isUnrelated ? HAS_PROTECTIVE_TERM : HAS_PROTECTIVE_TERM.or(HAS_AMBIGUOUS_WORD);
+            // The polarity is unknown, so no value is safe.
+            if (isQuestionable.test(column.getName())
+                    || (!isUnrelated && HAS_AMBIGUOUS_NAME_WORD.test(column.getName()))) {
+                throw column.createNameQuestion(
+                        "may say that a device must not be curtailed. Its MEANING is then exempt, inactive or active, whichever the value yes stands for",
+                        "MEANING");
             }
-        }
-        for (Column flag : ambiguousFlags) {
-            if (flag.getOptionalText().equals("1") || hasProtectiveValue(flag)) {
-                throw createFlagError(flag);
-            }
-        }
-        for (Column code : codes) {
-            String text = code.getOptionalText();
-            if (EQUIPMENT_CODE.matcher(text).matches()
-                    && !UNSET_FLAG.matcher(text).matches()) {
-                throw createFlagError(code);
-            }
-        }
-        for (Column group : groups) {
-            if (hasProtectiveValue(group)) {
-                throw createFlagError(group);
-            }
-        }
-        for (Column column : ignoredColumns) {
-            if (ProtectiveMarks.hasMark(column.getRawText())) {
-                throw createFlagError(column);
-            }
-        }
-        statuses.forEach(EligibilityColumns::checkStatus);
-        for (Column participation : participations) {
-            // It can also be a count of events.
-            if (!participation.getOptionalText().equals("0")) {
-                checkStatus(participation);
-            }
+            isQuestionableByColumn.put(column, isQuestionable);
         }
     }
 
-    private static void checkStatus(Column status) {
-        if (INACTIVE_STATUS.matcher(status.getOptionalText()).matches()) {
-            throw status.createError("would be dropped, and the device could be curtailed; remove the row, and use"
-                    + " 'device remove' if the device is enrolled");
+    /** Returns false if the mapping skips the row, and throws if it is inactive otherwise. */
+    boolean checkActive() {
+        if (Iterables.any(
+                Iterables.concat(inactiveCodeByColumn.keySet(), exemptFlags),
+                column -> column.getRawText().equalsIgnoreCase(ColumnMapping.SKIP))) {
+            return false;
         }
+        inactiveCodeByColumn.forEach((column, inactiveCode) -> {
+            if (column.getCode().equals(inactiveCode)) {
+                throw column.createValueQuestion(
+                        "marks a device that must not be enrolled",
+                        ColumnMapping.SKIP,
+                        " to leave such rows out, or remove them");
+            }
+        });
+        return true;
     }
 
-    private static boolean hasProtectiveValue(Column column) {
-        return PROTECTIVE_VALUE
-                .matcher(NON_ALPHANUMERIC.removeFrom(column.getOptionalText()).toLowerCase(Locale.ROOT))
-                .find();
-    }
-
-    private static InvalidInputException createFlagError(Column flag) {
-        return flag.createError(
-                "would be dropped, and the device could be curtailed; load such homes with"
-                        + " 'exemption import' first, and then remove the column. If it marks no protection, rename or remove it");
+    /** Throws if the row marks a protection or may do so, unless an exemption already covers it. */
+    void checkProtection(BooleanSupplier isExempt) {
+        for (Column flag : exemptFlags) {
+            if (!flag.getCode().equals("no") && !isExempt.getAsBoolean()) {
+                throw flag.createError(
+                        "marks a protection, but the device could be curtailed; exempt such homes first, with 'exemption import'");
+            }
+        }
+        isQuestionableByColumn.forEach((column, isQuestionable) -> {
+            if (isQuestionable.test(column.getRawText()) && !isExempt.getAsBoolean()) {
+                throw column.createValueQuestion(
+                        "may say that the device must not be curtailed; if so, exempt it first or remove the row",
+                        "\"\"",
+                        " if it does not, or with " + ColumnMapping.formatColumn(column.getName(), ColumnMapping.IGNORE)
+                                + " if no value of the column does");
+            }
+        });
     }
 }

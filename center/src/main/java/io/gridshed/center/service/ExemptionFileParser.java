@@ -3,11 +3,11 @@ package io.gridshed.center.service;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
-import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.core.center.DeviceDirectory;
@@ -28,12 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a medical list: in each row a home, a device or both, and optionally a reason and an end. */
 final class ExemptionFileParser {
+    static final List<String> REQUIRED_COLUMNS = List.of("home_id or device_id");
+
     private static final int MAX_ROW_COUNT = 500_000;
     private static final Pattern NO_END =
             Pattern.compile("(?i)|never|none|n/a|permanent|indefinite|9999\\W.*|\\d+\\W\\d+\\W9999\\b.*");
 
     private final CsvReader reader;
-    private final ExemptionColumns columns;
+    private final Column deviceIds;
+    private final Column homeIds;
+    private final List<Column> reasons;
+    private final Column ends;
     private final List<ZoneId> zones;
     private final SpellingCheck deviceSpellings;
     private final SpellingCheck homeSpellings;
@@ -45,17 +50,20 @@ final class ExemptionFileParser {
     /** @param zones the regions' time zones; an end without a UTC offset is taken in the one where it comes last */
     ExemptionFileParser(CsvReader reader, List<ZoneId> zones) {
         this.reader = reader;
-        this.zones = zones;
-        columns = ExemptionColumns.findColumns(reader);
-        ExemptionColumns.checkHomeColumn(reader);
+        this.zones = Optional.ofNullable(reader.getMapping().timeZone())
+                .map(List::of)
+                .orElse(zones);
+        deviceIds = reader.getColumn("device_id");
+        homeIds = reader.getColumn("home_id");
+        reasons = reader.listColumns("reason");
+        ends = reader.getColumn("until");
+        reader.checkSimilarNames();
         deviceSpellings =
                 new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId, Restriction::getDeviceIdsList);
         homeSpellings = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
     }
 
-    /** @param dateFormat null to derive the order of day and month from the file's unambiguous dates */
-    List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions, @Nullable DateFormat dateFormat)
-            throws IOException {
+    List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
         List<TextRow> rows = new ArrayList<>();
         while (reader.nextRow()) {
             if (rows.size() == MAX_ROW_COUNT) {
@@ -71,6 +79,7 @@ final class ExemptionFileParser {
             homeSpellings.compareRestriction(restriction);
         });
         SpellingCheck.checkDirectory(directory, List.of(deviceSpellings, homeSpellings), /* includesRemoved= */ true);
+        DateFormat dateFormat = reader.getMapping().dateFormat();
         DateFormat format = dateFormat == null
                 ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)
                 : dateFormat;
@@ -91,18 +100,19 @@ final class ExemptionFileParser {
     }
 
     private TextRow readRow() {
-        String deviceId = DeviceFileParser.checkIdentifier(
-                columns.deviceId(), columns.deviceId().getOptionalText());
-        String homeId = DeviceFileParser.readName(columns.homeId());
-        columns.checkRow(reader);
+        String deviceId = DeviceFileParser.checkIdentifier(deviceIds, deviceIds.getOptionalText());
+        String homeId = DeviceFileParser.readName(homeIds);
+        if ((deviceId + homeId).codePoints().noneMatch(Character::isLetterOrDigit)) {
+            throw reader.createError("the row has neither a home_id nor a device_id; add one, or remove the row");
+        }
         deviceSpellings.addId(deviceId);
         homeSpellings.addId(homeId);
         return new TextRow(
                 reader.getLineNumber(),
                 deviceId,
                 homeId,
-                columns.reason().getOptionalText(),
-                columns.until().getOptionalText());
+                reasons.isEmpty() ? "" : reasons.getFirst().getOptionalText(),
+                ends.getOptionalText());
     }
 
     private Optional<Instant> parseEnd(TextRow row, @Nullable DateFormat format) {

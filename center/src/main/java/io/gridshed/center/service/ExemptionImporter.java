@@ -9,25 +9,25 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -36,13 +36,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,23 +50,19 @@ public final class ExemptionImporter {
     private static final int MAX_IN_FLIGHT_COUNT = 64;
 
     private static final int ROWS_PER_PROGRESS_REPORT = 2000;
-    private static final Duration DELIVERY_PROGRESS_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_LOGGED_LINE_COUNT = 1000;
 
     private final List<ZoneId> zones;
-    private final RandomGenerator random;
+
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
     private final RequestRunner runner;
     private final Semaphore importPermit = new Semaphore(1);
 
-    /** @param dateFormat null to derive the order of day and month from the file */
-    public record Options(
-            String principal, String fileName, @Nullable DateFormat dateFormat, boolean isDryRun) {}
-
     ExemptionImporter(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.links = links;
-        random = context.runtime().getRandom();
+
         zones = context.config().regions().stream()
                 .map(RegionConfig::timeZone)
                 .distinct()
@@ -81,22 +73,25 @@ public final class ExemptionImporter {
     }
 
     /** Writes reports to {@code output}. Throws before the first if the file is invalid, and has then changed nothing. */
-    public void importExemptions(Options options, InputStream file, OutputStream output) throws IOException {
+    public void importExemptions(FileUpload upload, OutputStream output) throws IOException {
+        var lifecycle = new ImportLifecycle(replica, settings.exemptionTimeout(), "import_exemptions", upload, output);
+        if (lifecycle.answerReplay()) {
+            return;
+        }
         if (!importPermit.tryAcquire()) {
             throw ProblemType.OVERLOADED.createException("Another import of exemptions is running on this node");
         }
-        try (CsvReader reader = CsvReader.openReader(file, options.fileName(), ExemptionColumns.REQUIRED_COLUMNS)) {
+        try (CsvReader reader = upload.openReader(ExemptionFileParser.REQUIRED_COLUMNS)) {
             DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
             var parser = new ExemptionFileParser(reader, zones);
             List<ExemptionFileParser.Row> rows = parser.parseRows(
-                    directory,
-                    ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction),
-                    options.dateFormat());
-            var run = new ImportRun(options, reader.getIgnoredColumns(), output);
+                    directory, ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
+            var run = new ImportRun(lifecycle, reader.getIgnoredColumns());
             run.classifyRows(rows, directory);
-            if (options.isDryRun()) {
-                run.sendReport(Outcome.ACKNOWLEDGED, "The file is valid. Nothing was changed.", List.of());
-            } else {
+            if (upload.getOptions().isDryRun()) {
+                run.sendReport(Outcome.ACKNOWLEDGED, ImportLifecycle.DRY_RUN_DETAIL);
+            } else if (!lifecycle.answerReplay()) {
+                // Otherwise a removal after the import by another node would have made a row new again.
                 run.commitFile(parser.createConcurrentChecks());
             }
         } finally {
@@ -105,10 +100,11 @@ public final class ExemptionImporter {
     }
 
     private final class ImportRun {
-        private final Options options;
+        private final ImportLifecycle lifecycle;
+        private final FileUpload.Options options;
         private final List<String> ignoredColumns;
-        private final OutputStream output;
-        private final List<ExemptionRequest> newRequests = new ArrayList<>();
+
+        private final List<ExemptionFileParser.Row> newRows = new ArrayList<>();
         private final Set<String> restrictionIds = new HashSet<>();
         /** The regions of the skipped rows. An earlier change there may be what puts a device under their exemptions. */
         private final Set<String> skippedRowRegions = new TreeSet<>();
@@ -118,10 +114,10 @@ public final class ExemptionImporter {
         private int unchangedCount;
         private int committedCount;
 
-        ImportRun(Options options, List<String> ignoredColumns, OutputStream output) {
-            this.options = options;
+        ImportRun(ImportLifecycle lifecycle, List<String> ignoredColumns) {
+            this.lifecycle = lifecycle;
+            options = lifecycle.upload().getOptions();
             this.ignoredColumns = ignoredColumns;
-            this.output = output;
         }
 
         void classifyRows(List<ExemptionFileParser.Row> rows, DeviceDirectory directory) {
@@ -149,7 +145,7 @@ public final class ExemptionImporter {
                     unenrolledLines.add(row.lineNumber());
                 }
                 if (seenRequests.add(request) && !skipIfInForce(request, existing)) {
-                    newRequests.add(request);
+                    newRows.add(row);
                 } else {
                     unchangedCount++;
                 }
@@ -166,111 +162,79 @@ public final class ExemptionImporter {
         }
 
         void commitFile(List<ConcurrentSpellingCheck> spellingChecks) throws IOException {
-            runner.recordAction(
-                    options.principal(),
-                    "import_exemptions",
-                    ImmutableMap.of("file_name", options.fileName(), "new_count", newRequests.size()));
-            List<String> pendingRegions;
-            Optional<String> conflict;
+            lifecycle.bindKey(ImmutableMap.of("file_name", options.fileName(), "new_count", newRows.size()));
+            String conflict;
+            Set<String> regions = new TreeSet<>(skippedRowRegions);
             try {
                 commitNewRows();
-                conflict = newRequests.isEmpty()
-                        ? Optional.empty()
-                        : ConcurrentSpellingCheck.findConflict(spellingChecks, replica);
-                pendingRegions = awaitDelivery();
-            } catch (ProblemException e) {
-                reportIncompleteImport(e.getProblem().title());
-                return;
-            } catch (LogUnavailableException e) {
-                reportIncompleteImport(e.getMessage());
-                return;
-            }
-            if (conflict.isPresent()) {
-                sendReport(Outcome.UNKNOWN, conflict.get(), pendingRegions);
-            } else if (pendingRegions.isEmpty()) {
-                sendReport(Outcome.ACKNOWLEDGED, null, pendingRegions);
-            } else {
+                conflict = newRows.isEmpty()
+                        ? null
+                        : ConcurrentSpellingCheck.findConflict(spellingChecks, replica)
+                                .orElse(null);
+                SetMultimap<String, String> pending =
+                        replica.readState(state -> state.getOutbox().findPendingRestrictions());
+                restrictionIds.forEach(id -> regions.addAll(pending.get(id)));
+                if (conflict == null) {
+                    Decision completion =
+                            lifecycle.createCompletion(createReport(null, null, MAX_LOGGED_LINE_COUNT), regions);
+                    replica.appendEntry(CenterEntry.newBuilder()
+                            .setImportDevices(DeviceBatch.newBuilder().setCompletion(completion)));
+                }
+            } catch (ProblemException | LogUnavailableException | OutcomeUnknownException e) {
                 sendReport(
-                        Outcome.PENDING,
-                        "Committed at the center. Delivery to the pending regions continues.",
-                        pendingRegions);
+                        Outcome.UNKNOWN,
+                        ImportLifecycle.describeIncompleteImport(
+                                e instanceof ProblemException problem
+                                        ? problem.getProblem().title()
+                                        : e.getMessage()));
+                return;
             }
-        }
-
-        private void reportIncompleteImport(@Nullable String cause) throws IOException {
-            sendReport(
-                    Outcome.UNKNOWN,
-                    "The import is incomplete (" + cause + "). Import the same file again.",
-                    List.of());
+            lifecycle.reportDelivery(
+                    lifecycle.createCompletion(createReport(null, null, Integer.MAX_VALUE), regions), null, conflict);
         }
 
         private void commitNewRows() throws IOException {
-            for (List<ExemptionRequest> requests : Lists.partition(newRequests, ROWS_PER_PROGRESS_REPORT)) {
-                restrictionIds.addAll(requests.stream()
+            for (List<ExemptionFileParser.Row> rows : Lists.partition(newRows, ROWS_PER_PROGRESS_REPORT)) {
+                restrictionIds.addAll(rows.stream()
                         .gather(Gatherers.mapConcurrent(MAX_IN_FLIGHT_COUNT, this::commitRow))
                         .toList());
-                committedCount += requests.size();
-                sendReport(null, null, List.of());
+                committedCount += rows.size();
+                sendReport(null, null);
             }
         }
 
-        private String commitRow(ExemptionRequest request) {
-            var caller = new Caller(options.principal(), new UUID(random.nextLong(), random.nextLong()).toString());
-            Restriction restriction = createRestriction(caller.requestId(), request);
+        /** A row's key derives from the import's, so that every attempt of the import commits it at most once in all. */
+        private String commitRow(ExemptionFileParser.Row row) {
+            ExemptionRequest request = row.request();
+            var caller = new Caller(
+                    options.caller().principal(), options.caller().requestId() + " line " + row.lineNumber());
+            Restriction restriction = createRestriction(
+                    caller.requestId() + " "
+                            + replica.readState(state -> state.getOutbox().getLastSequence()),
+                    request);
             return runner.commitRequest(
                             caller, "add_exemption", request, operation -> operation.setAddRestriction(restriction))
                     .getRestrictionId();
         }
 
-        /** Waits for as long as the regions keep confirming changes, and returns those that lack an exemption of the file. */
-        private List<String> awaitDelivery() throws IOException {
-            long lastSequence = replica.readState(state -> state.getOutbox().getLastSequence());
-            List<String> regions = findPendingRegions(lastSequence);
-            Function<CenterState, Integer> countPending =
-                    state -> state.getOutbox().countChanges(regions, lastSequence);
-            Duration stallDuration = Duration.ZERO;
-            while (stallDuration.compareTo(settings.exemptionTimeout()) < 0) {
-                int pendingCount = replica.readState(countPending);
-                if (replica.awaitCondition(
-                        DELIVERY_PROGRESS_INTERVAL,
-                        state -> state.getOutbox().computeBacklog(regions, lastSequence) == 0)) {
-                    break;
-                }
-                stallDuration = replica.readState(countPending) < pendingCount
-                        ? Duration.ZERO
-                        : stallDuration.plus(DELIVERY_PROGRESS_INTERVAL);
-                sendReport(null, "The regions have yet to confirm " + pendingCount + " changes", regions);
-            }
-            return findPendingRegions(lastSequence);
+        void sendReport(@Nullable Outcome outcome, @Nullable String detail) throws IOException {
+            createReport(outcome, detail, outcome == null ? 0 : Integer.MAX_VALUE)
+                    .writeLine(lifecycle.output());
         }
 
-        private List<String> findPendingRegions(long lastSequence) {
-            SetMultimap<String, String> pending =
-                    replica.readState(state -> state.getOutbox().findPendingRestrictions());
-            return Stream.concat(
-                            restrictionIds.stream().flatMap(id -> pending.get(id).stream()),
-                            skippedRowRegions.stream()
-                                    .filter(region -> replica.readState(state ->
-                                            state.getOutbox().computeBacklog(List.of(region), lastSequence) > 0)))
-                    .distinct()
-                    .sorted()
-                    .toList();
-        }
-
-        void sendReport(@Nullable Outcome outcome, @Nullable String detail, List<String> pendingRegions)
-                throws IOException {
-            new ExemptionImportReport(
-                            outcome,
-                            detail,
-                            options.isDryRun(),
-                            newRequests.size(),
-                            unchangedCount,
-                            committedCount,
-                            outcome == null ? List.of() : expiredLines,
-                            outcome == null ? List.of() : unenrolledLines,
-                            pendingRegions,
-                            ignoredColumns)
-                    .writeLine(output);
+        private ExemptionImportReport createReport(
+                @Nullable Outcome outcome, @Nullable String detail, int maxLineCount) {
+            return new ExemptionImportReport(
+                    outcome,
+                    detail,
+                    options.isDryRun(),
+                    newRows.size(),
+                    unchangedCount,
+                    committedCount,
+                    expiredLines.stream().limit(maxLineCount).toList(),
+                    unenrolledLines.stream().limit(maxLineCount).toList(),
+                    List.of(),
+                    ignoredColumns);
         }
     }
 

@@ -3,6 +3,7 @@ package io.gridshed.center.service;
 import com.google.common.collect.Lists;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.csv.Unit;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -69,7 +70,7 @@ final class MeteringColumns {
     }
 
     private int parseRefreshSeconds() {
-        double seconds = refreshSeconds.getDouble();
+        double seconds = refreshSeconds.getQuantity(Unit.SECONDS);
         if (seconds < 0 || seconds > RegionInputs.MAX_REFRESH_SECONDS) {
             throw refreshSeconds.createError("must be from 0 to " + RegionInputs.MAX_REFRESH_SECONDS
                     + " seconds; enroll a slower device with metering=none");
@@ -78,7 +79,7 @@ final class MeteringColumns {
     }
 
     private int parseExportLimitWatts(DeviceType type) {
-        long watts = Math.round(minimumKw.getDouble() * -1000);
+        long watts = Math.round(minimumKw.getQuantity(Unit.KW) * -1000);
         if (watts < 0 || watts > MeterRange.MAX_WATTS) {
             throw minimumKw.createError(
                     "must be from " + MeterRange.MAX_WATTS / -1000 + " to 0 kW; export is negative");
@@ -90,7 +91,7 @@ final class MeteringColumns {
     }
 
     private int parseImportLimitWatts() {
-        long watts = Math.round(maximumKw.getDouble() * 1000);
+        long watts = Math.round(maximumKw.getQuantity(Unit.KW) * 1000);
         if (watts <= 0 || watts > MeterRange.MAX_WATTS) {
             throw maximumKw.createError("must be above 0 and at most " + MeterRange.MAX_WATTS / 1000 + " kW");
         }

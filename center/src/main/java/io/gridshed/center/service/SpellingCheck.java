@@ -1,6 +1,7 @@
 package io.gridshed.center.service;
 
 import com.google.common.base.CharMatcher;
+import io.gridshed.client.csv.ColumnMapping.IdentifierRule;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
@@ -21,18 +22,20 @@ import java.util.function.Function;
 
 /**
  * Refuses an identifier in one column of a file that is a second spelling of another. Identifiers are compared exactly
- * everywhere else, so {@code H284} would be a new home without the exemption of {@code h284}.
+ * everywhere else, so {@code H284} would be a new home without the exemption of {@code h284}. A mapping can declare which differences count.
  *
  * <p>Memory is linear in the file's identifiers, and the directory is scanned once for all columns.
  */
 final class SpellingCheck {
     private static final int PAGE_SIZE = 4096;
+    private static final CharMatcher CSV_SYNTAX = CharMatcher.anyOf("\",;|");
 
     /** An identifier's offset, line number and share of the hash table. */
     private static final int OVERHEAD_BYTES = 32;
 
     private final CsvReader reader;
     private final String columnName;
+    private final IdentifierRule rule;
     private final Function<DeviceRecord, String> getEnrolledId;
     private final Function<Restriction, List<String>> getExemptIds;
     /** The first occurrence of each identifier. */
@@ -43,12 +46,8 @@ final class SpellingCheck {
     /** The identifiers that a removed device or an exemption has. */
     private final BitSet unenrolledIndexes = new BitSet();
 
-    private final BitSet scientificIndexes = new BitSet();
     private final Map<Integer, OtherSpelling> otherSpellingByIndex = new TreeMap<>();
-    /** The long integers that end in zeros, with the known identifier that a spreadsheet would turn into each. */
-    private final Map<Integer, OtherSpelling> unroundedIdByIndex = new TreeMap<>();
 
-    private boolean hasRoundedInteger;
     /** A spreadsheet rounds every long integer of a column, so one that is intact shows that it has rounded none. */
     private boolean hasIntactInteger;
 
@@ -60,31 +59,24 @@ final class SpellingCheck {
     static final class Batch {
         private final IdOccurrences ids = new IdOccurrences();
         private final LongArrayList foldedHashes = new LongArrayList();
-        private final BitSet scientificPositions = new BitSet();
-        private boolean hasRoundedInteger;
+        private final IdentifierRule rule;
         private boolean hasIntactInteger;
+
+        Batch(IdentifierRule rule) {
+            this.rule = rule;
+        }
 
         /** Notes an identifier that the row's device already has, and that needs no comparison. */
         void addUnchangedId(String id) {
-            hasIntactInteger = hasIntactInteger || (Spellings.isLongInteger(id) && !isRounded(id));
-        }
-
-        private static boolean isRounded(String longInteger) {
-            return CharMatcher.is('0').trimFrom(longInteger).length() <= Spellings.SPREADSHEET_DIGIT_COUNT;
+            hasIntactInteger = hasIntactInteger || (Spellings.isLongInteger(id) && !Spellings.isRounded(id));
         }
 
         /** Ignores an empty identifier. */
         void addId(String id, long lineNumber) {
             if (!id.isEmpty()) {
-                if (Spellings.isInScientificNotation(id)) {
-                    scientificPositions.set(ids.getCount());
-                }
-                if (Spellings.isLongInteger(id)) {
-                    hasRoundedInteger |= isRounded(id);
-                    hasIntactInteger |= !isRounded(id);
-                }
+                addUnchangedId(id);
                 ids.addId(id, lineNumber);
-                foldedHashes.add(Spellings.computeFoldedHash(id));
+                foldedHashes.add(rule.computeHash(id));
             }
         }
     }
@@ -101,13 +93,14 @@ final class SpellingCheck {
         this.getExemptIds = getExemptIds;
         this.reader = reader;
         this.columnName = columnName;
+        rule = reader.getMapping().getIdentifierRule(columnName);
         this.getEnrolledId = getEnrolledId;
         indexByFoldedHash.defaultReturnValue(DeviceIdTable.NOT_FOUND);
     }
 
     /** Adds the current row's identifier, unless it is empty, and compares it with those of the earlier rows. */
     void addId(String id) {
-        var batch = new Batch();
+        var batch = new Batch(rule);
         batch.addId(id, reader.getLineNumber());
         Optional<RowDefect> defect = addIds(batch, /* isUnique= */ false, Integer.MAX_VALUE);
         if (defect.isPresent()) {
@@ -122,7 +115,7 @@ final class SpellingCheck {
      */
     Optional<RowDefect> addIds(Batch batch, boolean isUnique, int maxIdCount) {
         IdOccurrences ids = batch.ids;
-        hasRoundedInteger |= batch.hasRoundedInteger;
+
         hasIntactInteger |= batch.hasIntactInteger;
         for (int position = 0; position < ids.getCount(); position++) {
             int idCount = indexByFoldedHash.size();
@@ -133,9 +126,7 @@ final class SpellingCheck {
                 }
                 pages.getLast().copyId(ids, position);
                 heapBytes += OVERHEAD_BYTES + ids.getByteCount(position);
-                if (batch.scientificPositions.get(position)) {
-                    scientificIndexes.set(idCount);
-                }
+
             } else if (earlierIndex == DeviceIdTable.NOT_FOUND
                     || isUnique
                     || !getPage(earlierIndex).hasSameId(earlierIndex % PAGE_SIZE, ids, position)) {
@@ -161,12 +152,7 @@ final class SpellingCheck {
         }
         return getId(earlierIndex).equals(id)
                 ? describeRepetition(id, getLineNumber(earlierIndex))
-                : "%s='%s' is spelled '%s' in an earlier row, on line %d; use one spelling, the registry's if it has one"
-                        .formatted(
-                                columnName,
-                                Spellings.escapeInvisible(id),
-                                Spellings.escapeInvisible(getId(earlierIndex)),
-                                getLineNumber(earlierIndex));
+                : describeSpellings(id, getId(earlierIndex), "an earlier row, on line " + getLineNumber(earlierIndex));
     }
 
     private IdOccurrences getPage(int index) {
@@ -185,7 +171,7 @@ final class SpellingCheck {
     void checkRestriction(Restriction restriction) {
         List<String> exemptIds = getExemptIds.apply(restriction);
         for (String exemptId : exemptIds) {
-            compareRoundedForms(exemptId, /* isEnrolled= */ false, "an exemption");
+
             int index = findIndex(exemptId);
             if (index != DeviceIdTable.NOT_FOUND
                     && !getId(index).equals(exemptId)
@@ -227,20 +213,12 @@ final class SpellingCheck {
                 foldedHashes.add(entry.getLongKey());
             }
         });
-        return new ConcurrentSpellingCheck(columnName, getEnrolledId, getExemptIds, foldedHashes.toLongArray());
-    }
-
-    private void compareRoundedForms(String knownId, boolean isEnrolled, String source) {
-        if (hasRoundedInteger && !hasIntactInteger && Spellings.isLongInteger(knownId) && !Batch.isRounded(knownId)) {
-            Spellings.listRoundedForms(knownId).stream()
-                    .map(this::findIndex)
-                    .filter(index -> index != DeviceIdTable.NOT_FOUND)
-                    .forEach(index -> unroundedIdByIndex.put(index, new OtherSpelling(knownId, isEnrolled, source)));
-        }
+        return new ConcurrentSpellingCheck(
+                columnName, rule::computeHash, getEnrolledId, getExemptIds, foldedHashes.toLongArray());
     }
 
     private void compareId(String knownId, boolean isEnrolled, String source) {
-        compareRoundedForms(knownId, isEnrolled, source);
+
         int index = findIndex(knownId);
         if (index == DeviceIdTable.NOT_FOUND) {
             return;
@@ -259,43 +237,54 @@ final class SpellingCheck {
                 throw createError(index, other.id(), other.source());
             }
         });
-        unroundedIdByIndex.forEach((index, other) -> {
-            if (!enrolledIndexes.get(index)) {
-                throw reader.createError(
-                        getLineNumber(index),
-                        ("%s='%s' may be '%s' of %s, cut to %d digits by a spreadsheet; export the column as text."
-                                        + " If it is right, add a row with a long %s that does not end in 0")
-                                .formatted(
-                                        columnName,
-                                        getId(index),
-                                        other.id(),
-                                        other.source(),
-                                        Spellings.SPREADSHEET_DIGIT_COUNT,
-                                        columnName));
-            }
-        });
-        scientificIndexes.andNot(enrolledIndexes);
-        int index = scientificIndexes.nextSetBit(0);
-        if (index >= 0) {
+        for (int index = enrolledIndexes.nextClearBit(0);
+                index < indexByFoldedHash.size();
+                index = enrolledIndexes.nextClearBit(index + 1)) {
+            checkNewId(getId(index), getLineNumber(index));
+        }
+    }
+
+    private void checkNewId(String id, int lineNumber) {
+        String visibleId = Spellings.escapeInvisible(id);
+        if (!visibleId.equals(id)
+                || (columnName.endsWith("_id")
+                        && rule.pattern() == null
+                        && CSV_SYNTAX.matchesAnyOf(id)
+                        && !Spellings.isRewrittenNumber(id))) {
             throw reader.createError(
-                    getLineNumber(index),
-                    "%s='%s' is a number in scientific notation, which has lost digits; export the column as text"
-                            .formatted(columnName, getId(index)));
+                    lineNumber,
+                    "%s='%s' has an invisible character, a double quote or a separator; remove it. If a quote or separator belongs to the identifier, pass --mapping with {identifiers: {%1$s: {pattern: \".+\"}}}"
+                            .formatted(columnName, visibleId));
+        }
+        boolean mayBeRounded = !hasIntactInteger && Spellings.isLongInteger(id) && Spellings.isRounded(id);
+        if (!rule.exactNumbers() && (mayBeRounded || Spellings.isRewrittenNumber(id))) {
+            throw reader.createError(
+                    lineNumber,
+                    "%s='%s' looks like a number that a spreadsheet has %s; export the column as text. If it is right, pass --mapping with {identifiers: {%1$s: {exact_numbers: true}}}"
+                            .formatted(
+                                    columnName,
+                                    id,
+                                    mayBeRounded
+                                            ? "cut to 15 digits"
+                                            : "rewritten in scientific notation or another format"));
         }
     }
 
     private int findIndex(String id) {
-        return id.isEmpty() ? DeviceIdTable.NOT_FOUND : indexByFoldedHash.get(Spellings.computeFoldedHash(id));
+        return id.isEmpty() ? DeviceIdTable.NOT_FOUND : indexByFoldedHash.get(rule.computeHash(id));
     }
 
     private InvalidInputException createError(int index, String spelling, String source) {
-        return reader.createError(
-                getLineNumber(index),
-                "%s='%s' is spelled '%s' in %s; use that spelling"
-                        .formatted(
-                                columnName,
-                                Spellings.escapeInvisible(getId(index)),
-                                Spellings.escapeInvisible(spelling),
-                                source));
+        return reader.createError(getLineNumber(index), describeSpellings(getId(index), spelling, source));
+    }
+
+    private String describeSpellings(String id, String otherId, String source) {
+        return "%s='%s' is spelled '%s' in %s. If they are the same, correct the file; if they differ, pass --mapping with {identifiers: {%1$s: {%s: true}}}"
+                .formatted(
+                        columnName,
+                        Spellings.escapeInvisible(id),
+                        Spellings.escapeInvisible(otherId),
+                        source,
+                        Spellings.isNumeric(id) ? "exact_numbers" : "exact");
     }
 }

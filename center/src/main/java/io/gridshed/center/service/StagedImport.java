@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.ByteStreams;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.ParallelCsvParser;
@@ -9,7 +10,9 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.device.PackedRecords;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +21,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +29,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -34,7 +40,6 @@ final class StagedImport implements Closeable {
     private static final int MAX_BATCH_DEVICE_COUNT = 8000;
 
     private static final long MAX_ROW_COUNT = 25_000_000;
-    private static final int MAX_TYPED_ROW_COUNT = 10;
 
     private final SeekableByteChannel file;
     private final OutputStream output;
@@ -45,8 +50,7 @@ final class StagedImport implements Closeable {
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
     private final Set<String> releasingRegions = new TreeSet<>();
     private final RoaringBitmap knownDevices = new RoaringBitmap();
-    private long shortRowCount;
-    private long storedCellGapCount;
+
     private List<Integer> retainedFields = List.of();
     private List<String> ignoredColumns = List.of();
     private List<ConcurrentSpellingCheck> concurrentChecks = List.of();
@@ -79,9 +83,15 @@ final class StagedImport implements Closeable {
             List<String> regions,
             Set<String> programs,
             DeviceDirectory directory,
-            Stream<Restriction> restrictions)
+            Supplier<Stream<Restriction>> restrictions)
             throws IOException {
-        var registry = new DeviceFileParser.Registry(regions, programs, directory, directory.getDeviceCount());
+        Supplier<Predicate<DeviceRecord>> isExempt = Suppliers.memoize(() -> indexExemptions(restrictions.get()));
+        var registry = new DeviceFileParser.Registry(
+                regions,
+                programs,
+                directory,
+                directory.getDeviceCount(),
+                device -> isExempt.get().test(device));
         retainedFields = new DeviceFileParser(reader, registry).checkHeader();
         ignoredColumns = reader.getIgnoredColumns();
         var identifiers = new DeviceIdentifierCheck(reader, directory);
@@ -91,7 +101,7 @@ final class StagedImport implements Closeable {
                 throw rows.defect;
             }
             addRows(rows);
-            checkNotTruncated(reader, rows);
+
             if (getRowCount() > MAX_ROW_COUNT) {
                 throw reader.createError(
                         rows.lastLineNumber, "the file has more than " + MAX_ROW_COUNT + " rows; split it");
@@ -106,29 +116,23 @@ final class StagedImport implements Closeable {
         if (getRowCount() == 0) {
             throw reader.createError("no device follows the header");
         }
-        concurrentChecks = identifiers.checkRegistry(restrictions);
+        concurrentChecks = identifiers.checkRegistry(restrictions.get());
         for (String region : List.copyOf(partialBatches.keySet())) {
             writeBatch(region);
         }
         file.position(0);
     }
 
-    /**
-     * A file that is cut off in a row would drop that device's home and limits. Someone who types a file also leaves out the
-     * last cells and line break, so this refuses only a row that clears a value, or is the only short one among many.
-     */
-    private void checkNotTruncated(CsvReader reader, DeviceRows rows) {
-        shortRowCount += rows.shortRowCount;
-        storedCellGapCount += rows.storedCellGapCount;
-        if (rows.endsWithinRow
-                && (rows.clearingLineNumber == rows.lastLineNumber
-                        || (rows.lastChange != DeviceRows.Change.UNCHANGED
-                                && (rows.doesLastRowLackStoredCell ? storedCellGapCount : shortRowCount) == 1
-                                && getRowCount() > MAX_TYPED_ROW_COUNT))) {
-            throw reader.createError(
-                    rows.lastLineNumber,
-                    "the file ends within this row, and may be truncated; if it is complete, end it with a line break");
-        }
+    private static Predicate<DeviceRecord> indexExemptions(Stream<Restriction> restrictions) {
+        Set<String> deviceIds = new HashSet<>();
+        Set<String> homeIds = new HashSet<>();
+        restrictions
+                .filter(restriction -> restriction.getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                .forEach(exemption -> {
+                    deviceIds.addAll(exemption.getDeviceIdsList());
+                    homeIds.addAll(exemption.getHomeIdsList());
+                });
+        return device -> deviceIds.contains(device.getDeviceId()) || homeIds.contains(device.getHomeId());
     }
 
     Optional<Batch> readNextBatch() throws IOException {

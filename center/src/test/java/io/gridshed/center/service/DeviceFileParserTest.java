@@ -1,11 +1,13 @@
 package io.gridshed.center.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.KnownColumns;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.device.PackedRecords;
@@ -70,7 +72,7 @@ class DeviceFileParserTest {
                 "d1,north,battery,1,,, # device_id='d1' is also on line 2"
             })
     void namesTheLineAndValueOfADefect(String row, String expectedMessage) {
-        assertThatThrownBy(() -> parseRows("d1,north,battery,5,Elm,,,summer\n" + row))
+        assertThatThrownBy(() -> parseRows("d1,north,battery,5,Elm,,,summer\n" + row + "\n"))
                 .isInstanceOf(InvalidInputException.class)
                 .hasMessageStartingWith("devices.csv, line 3: " + expectedMessage);
     }
@@ -80,41 +82,31 @@ class DeviceFileParserTest {
             delimiter = '#',
             quoteCharacter = '`',
             value = {
-                "Premise ID # H1 # line 1: the column 'Premise ID' would be ignored; rename it to home_id",
-                "hmoe_id # H1 # line 1: the column 'hmoe_id' would be ignored; rename it to home_id",
-                "Circuit # F-1 # line 1: the column 'Circuit' would be ignored; rename it to feeder",
-                "Program Name # summer # line 1: the column 'Program Name' would be ignored; rename it to program",
-                "progam # summer # line 1: the column 'progam' would be ignored; rename it to program",
-                "Comfort Min (F) # 40 # line 1: the column 'Comfort Min (F)' would be ignored; rename it to comfort_min",
-                "Max Temp # 28 # line 1: the column 'Max Temp' would be ignored; rename it to comfort_max",
-                "Meter Min (W) # -8000 # line 1: the column 'Meter Min (W)' would be ignored; rename it to meter_min_kw",
-                "Medical Baseline # Y # line 2: Medical Baseline='Y' would be dropped",
-                "Life Sustaining Equipment # Y # line 2: Life Sustaining Equipment='Y' would be dropped",
-                "MBL # Y # line 2: MBL='Y' would be dropped",
-                "Critical Load # Y # line 2: Critical Load='Y' would be dropped",
-                "LSE # Y # line 2: LSE='Y' would be dropped",
-                "LSE # Oxygen concentrator # line 2: LSE='Oxygen concentrator' would be dropped",
-                "Customer Class # Life Support # line 2: Customer Class='Life Support' would be dropped",
-                "Rate Plan # E-1 Medical Baseline # line 2: Rate Plan='E-1 Medical Baseline' would be dropped",
-                "Class # Residential - Life Support # line 2: Class='Residential - Life Support' would be dropped",
-                "Flags # CARE|MEDICAL # line 2: Flags='CARE|MEDICAL' would be dropped",
-                "Notes # Life support - no battery # line 2: Notes='Life support - no battery' would be dropped",
-                "Notes, # ,Life Support # line 2: column 6='Life Support' would be dropped",
-                "Flags # MEDICAL # line 2: Flags='MEDICAL' would be dropped",
-                "Notes # oxygen - do not curtail # line 2: Notes='oxygen - do not curtail' would be dropped",
-                "Participation # Opted Out # line 2: Participation='Opted Out' would be dropped",
-                "Opt In # N # line 2: Opt In='N' would be dropped",
-                "LSE # A # line 2: LSE='A' would be dropped",
-                "LSE # L2 # line 2: LSE='L2' would be dropped",
-                "LSE Flag # A # line 2: LSE Flag='A' would be dropped",
-                "Critical # A # line 2: Critical='A' would be dropped",
-                "Critical Customer # Level 2 # line 2: Critical Customer='Level 2' would be dropped",
-                "Critical Resident # 1 # line 2: Critical Resident='1' would be dropped",
-                "Priority Load # Y # line 2: Priority Load='Y' would be dropped",
-                "Priority Load Group # Medical # line 2: Priority Load Group='Medical' would be dropped",
-                "Oxygen # yes # line 2: Oxygen='yes' would be dropped",
-                "Status,Status # Active,Moved Out # line 2: Status='Moved Out' would be dropped",
-                "Status # Unenrolled # line 2: Status='Unenrolled' would be dropped"
+                "Premise ID # H1 # line 1: the column 'Premise ID' may be meant for home_id. Pass --mapping with {columns: {\"Premise ID\": home_id}}",
+                "hmoe_id # H1 # line 1: the column 'hmoe_id' may be meant for home_id",
+                "Circuit # F-1 # line 1: the column 'Circuit' may be meant for feeder",
+                "progam # summer # line 1: the column 'progam' may be meant for program",
+                "Comfort Min (F) # 40 # line 1: the column 'Comfort Min (F)' may be meant for comfort_min",
+                "Maximum Temperature # 28 # line 1: the column 'Maximum Temperature' may be meant for comfort_max",
+                "Meter Min (W) # -8000 # line 1: the column 'Meter Min (W)' may be meant for meter_min_kw",
+                "Medical Baseline # Y # line 2: Medical Baseline='Y' marks a protection",
+                "isLifeSupport # TRUE # line 2: isLifeSupport='TRUE' marks a protection",
+                "MBL Flag # 1 # line 2: MBL Flag='1' marks a protection",
+                "LSE # L2 # line 2: LSE='L2' is not a known value of exempt",
+                "Critical Customer # Level 2 # line 2: Critical Customer='Level 2' is not a known value of exempt",
+                "OK to Curtail # N # line 1: the column 'OK to Curtail' may say",
+                "Non-Medical # N # line 1: the column 'Non-Medical' may say",
+                "SmartAC Enrolled # N # line 1: the column 'SmartAC Enrolled' may say",
+                "DROptOut # N # line 1: the column 'DROptOut' may say",
+                "Critical Resident # 1 # line 1: the column 'Critical Resident' may say",
+                "Move Out Date # 2026-05-01 # line 1: the column 'Move Out Date' may say",
+                "Customer Class # Life Support # line 2: Customer Class='Life Support' may say",
+                "Address # 4 Elm St LIFE SUPPORT # line 2: Address='4 Elm St LIFE SUPPORT' may say",
+                "Notes, # ,Life Support # line 2: column 6='Life Support' may say",
+                "Peak Rewards # Opted Out # line 2: Peak Rewards='Opted Out' may say",
+                "Unenrolled # Unenrolled # line 2: Unenrolled='Unenrolled' is not a known value of inactive",
+                "Enrolled,Notes # ,a # line 2: Enrolled='' is not a known value of active",
+                "Status,Status # Active,Moved Out # line 2: Status='Moved Out' marks a device that must not be enrolled"
             })
     void refusesAnExtraColumnThatMayHoldAProtection(String column, String value, String expectedMessage) {
         assertThatThrownBy(() -> parseFile(
@@ -150,34 +142,21 @@ class DeviceFileParserTest {
 
     @ParameterizedTest
     @CsvSource({
-        "LSE, Junction Valley Power",
-        "LSE, PE",
-        "Customer Class, Non-Medical",
-        "Building, Medical Arts Apartments",
-        "Notes, no life support",
-        "Notes, Life support: none",
-        "Notes, Medical baseline: No",
-        "Notes, Medical exemption ended 2024",
-        "Notes, not on life support",
-        "Rate Plan, E-1 Non-Medical Baseline",
-        "Notes, No known medical needs",
-        "Notes, Not a life support customer",
-        "Notes, Life support: No; Pets: dog",
-        "Notes, Medical baseline: not enrolled",
-        "Notes, Life support removed",
-        "Rate Plan, E1_NON_MEDICAL_BASELINE",
-        "Business Type, Medical/Dental",
-        "Owner, Acme Medical",
-        "Owner, Wildlife Support Fund",
-        "Participation, 0",
+        "Address, 12 Medical Center Dr",
+        "Paperless Enrolled, N",
+        "Relay Status, Closed",
+        "Active Power (kW), 0",
+        "Tax Exempt, Y",
+        "Do Not Call, Y",
         "Newsletter, Opted Out",
+        "Medical Baseline, NULL",
+        "Medical Baseline, \\N",
+        "Medical Baseline, Not Enrolled",
         "LSE, N",
-        "LSE, 0",
-        "LSE, 14328",
-        "Critical Firmware Update, 2026-05-01",
-        "Critical Firmware Update, Y",
-        "Critical Temp, 90",
-        "Priority Load Group, 1"
+        "Net Metering, Y",
+        "Programmable, Y",
+        "Nominal Charge Rate, 7.2",
+        "Critical Firmware Update, Y"
     })
     void acceptsAnExtraColumnWhoseNameResemblesAFlag(String column, String value) throws IOException {
         assertThat(parseFile("device_id,region,device_type,rated_kw," + column + "\nd1,north,thermostat,3," + value))
@@ -187,24 +166,95 @@ class DeviceFileParserTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "Life Support",
+                "MEDICAL",
+                "Medical Baseline",
+                "E-1 Medical Baseline",
+                "Residential - Life Support",
+                "CARE|MEDICAL",
+                "oxygen concentrator - do not curtail",
+                "Life Support | N/A | Gate code 1234",
+                "Life Support; None; Dog in yard",
+                "Medical Baseline|N|E-1",
+                "RES|Medical|N",
+                "Medical, N/A",
+                "Medical;0;RES",
+                "Life support\nNo\nDog",
+                "DO NOT CURTAIL - not enrolled",
+                "NO-DO NOT CURTAIL",
+                "Customer said no do not curtail",
+                "Do not curtail - removed",
+                "DO NOT CURTAIL - removed 2026-07-01",
+                "Consent: no - do not curtail",
+                "Do not curtail: No",
+                "DO_NOT_CURTAIL_LIFE_SUPPORT_N",
+                "Life support - not enrolled",
+                "Life support - no battery",
+                "Life support: no battery",
+                "Life support: 0,5 kW",
+                "No life support backup",
+                "Backup for life support: none; Pets: dog",
+                "Cannot be without life support",
+                "NO_LIFE_SUPPORT=N",
+                "No |Medical",
                 "Life support - removed from DR program",
                 "Medical exemption - removed from curtailment list",
                 "Pool=No;Life Support=Yes",
+                "Solar: No|Medical Baseline: Yes",
                 "Pool: No Life Support: Yes",
+                "Pool: No Life Support: Oxygen",
                 "Pool: no, life support",
                 "Pool: no\nLife support",
                 "Life support: no; medical baseline: yes",
                 "Life support, no battery",
                 "RES_MEDICAL_BASELINE",
                 "E1_LIFE_SUPPORT",
+                "MEDICAL_BASELINE",
                 "Residential Medical",
+                "Non-Residential Critical Care",
+                "NON-RES MEDICAL",
                 "Medical - oxygen concentrator",
-                "Life\nSupport"
+                "Medical: dialysis",
+                "Medical baseline, expired 12/31/2030",
+                "Medical Baseline No. 0",
+                "Life\nSupport",
+                "Life  Support",
+                "Life\240Support",
+                "ResMedicalBaseline",
+                "Don't curtail",
+                "Medical Y",
+                "[\"senior\",\"medical\"]",
+                "['medical']",
+                "{\"medical\":true}",
+                "{\"medical\":\"no battery\"}",
+                "{\"doNotCurtail\":true}",
+                "DoNotCurtail",
+                "Senior\nMedical",
+                "Medical\nGate code 1234",
+                "Exemption: Medical",
+                "class=medical;pool=no",
+                "E-1 Medical",
+                "Residential (Medical)",
+                "Medical equipment in home"
             })
     void refusesAMedicalMarkWithinOtherText(String value) {
-        assertThatThrownBy(() -> parseFile(
-                        "device_id,region,device_type,rated_kw,Notes\nd1,north,thermostat,3,\"" + value + "\""))
-                .hasMessageContaining("would be dropped");
+        assertThatThrownBy(() -> parseFile("device_id,region,device_type,rated_kw,Notes\nd1,north,thermostat,3,\""
+                        + value.replace("\"", "\"\"") + "\""))
+                .hasMessageContaining("may say that the device must not be curtailed");
+    }
+
+    @Test
+    void readsEveryKnownStatusColumnWithItsPolarity() throws IOException {
+        for (String meaning : List.of("exempt", "inactive", "active")) {
+            for (String name :
+                    requireNonNull(KnownColumns.TABLE.meanings().get(meaning)).names()) {
+                String file = "device_id,region,device_type,rated_kw," + name + "\nd1,north,thermostat,3,";
+                assertThat(parseFile(file + (meaning.equals("active") ? "Y" : "N")))
+                        .hasSize(1);
+                assertThatThrownBy(() -> parseFile(file + (meaning.equals("active") ? "N" : "Y")))
+                        .hasMessageContaining("marks a");
+            }
+        }
     }
 
     @Test
@@ -276,7 +326,7 @@ class DeviceFileParserTest {
                     List.of("north"),
                     Set.of("summer"),
                     new CenterState(new ResultVersionChains()).getDirectory(),
-                    Stream.empty());
+                    Stream::empty);
             List<DeviceRecord> devices = new ArrayList<>();
             for (var batch = staged.readNextBatch(); batch.isPresent(); batch = staged.readNextBatch()) {
                 batch.get()

@@ -2,11 +2,13 @@ package io.gridshed.cli.baseline;
 
 import static io.gridshed.client.operator.Checks.checkInput;
 
-import io.gridshed.cli.common.DateFormatOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.common.FileOptions;
 import io.gridshed.cli.results.ResultText;
 import io.gridshed.cli.results.RowWriter;
+import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.readings.ReadingRows;
 import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;
@@ -62,7 +64,7 @@ final class BaselineComputeCommand implements Callable<Integer> {
     private ZoneId timeZone = ZoneOffset.UTC;
 
     @Mixin
-    private DateFormatOption dateFormat = new DateFormatOption();
+    private FileOptions fileOptions = new FileOptions();
 
     @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
     private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
@@ -112,7 +114,11 @@ final class BaselineComputeCommand implements Callable<Integer> {
         checkInput(
                 method != BaselineMethod.CONTROL_GROUP || !controlIds.isEmpty(),
                 "--method control_group needs --control-ids");
-        ReadingsTable table = ReadingsTable.readFile(readingsFile, timeZone, dateFormat.getDateFormat(), start);
+        ReadingsTable table;
+        try (CsvReader reader = fileOptions.openReader(readingsFile, ReadingRows.REQUIRED_COLUMNS, timeZone)) {
+            table = ReadingsTable.readRows(reader, start);
+            FileOptions.describeIgnoredColumns(reader).ifPresent(System.err::println);
+        }
         checkDeviceIds("--control-ids", controlIds, table);
         checkDeviceIds("--battery-ids", batteryIds, table);
         VerificationParameters parameters = createParameters(table, table.roundUpToGrid(end));

@@ -1,19 +1,14 @@
 package io.gridshed.cli.baseline;
 
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.DateFormat;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.readings.ReadingColumns;
+import io.gridshed.client.readings.ReadingRows;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.verification.DeviceReadings;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a readings file, whose first row defines the interval grid.
@@ -24,54 +19,47 @@ record ReadingsTable(Instant windowStart, int intervalSeconds, NavigableMap<Stri
     private static final int MIN_INTERVAL_SECONDS = 10;
     private static final int SECONDS_PER_HOUR = 3600;
 
-    /** A row with an empty {@code energy_wh} is a missing reading. Times without an offset are in {@code timeZone}. */
-    static ReadingsTable readFile(Path file, ZoneId timeZone, @Nullable DateFormat dateFormat, Instant eventStart)
-            throws IOException {
-        try (CsvReader reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
-            var columns = new ReadingColumns(reader, timeZone, dateFormat);
-            if (!advanceRow(reader, columns)) {
-                throw new InvalidInputException(file + ": the file has no readings");
-            }
-            long firstLineNumber = reader.getLineNumber();
-            int intervalSeconds = columns.getIntervalSeconds();
-            if (intervalSeconds < MIN_INTERVAL_SECONDS || SECONDS_PER_HOUR % intervalSeconds != 0) {
-                throw columns.getLengthColumn()
-                        .createError("must divide " + SECONDS_PER_HOUR + " and be at least " + MIN_INTERVAL_SECONDS);
-            }
-            long intervalMillis = intervalSeconds * 1000L;
-            Instant windowStart = eventStart.minusMillis(
-                    Math.floorMod(eventStart.toEpochMilli() - columns.getStartMillis(), intervalMillis));
-            var table = new ReadingsTable(windowStart, intervalSeconds, new TreeMap<>());
-            do {
-                if (columns.getIntervalSeconds() != intervalSeconds) {
-                    throw columns.getLengthColumn()
-                            .createError("differs from %d on line %d; a file must have one interval length"
-                                    .formatted(intervalSeconds, firstLineNumber));
-                }
-                long offsetMillis = columns.getStartMillis() - windowStart.toEpochMilli();
-                long offset = offsetMillis / intervalMillis;
-                if (offsetMillis % intervalMillis != 0 || offset != (int) offset) {
-                    throw columns.getStartColumn()
-                            .createError("is not on the grid of %d s that starts on line %d, or is centuries away"
-                                    .formatted(intervalSeconds, firstLineNumber));
-                }
-                DeviceReadings.Builder device =
-                        table.devices.computeIfAbsent(columns.getDeviceId(), _ -> new DeviceReadings.Builder());
-                if (!columns.isMissing()) {
-                    device.acceptReading((int) offset, columns.getWattHours(), ReadingFlags.PRESENT);
-                }
-            } while (advanceRow(reader, columns));
-            return table;
+    static ReadingsTable readRows(CsvReader reader, Instant eventStart) throws IOException {
+        var rows = new ReadingRows(reader);
+        ReadingRows.Row first = rows.readRow();
+        if (first == null) {
+            throw reader.createError("the file has no readings");
         }
-    }
-
-    private static boolean advanceRow(CsvReader reader, ReadingColumns columns) throws IOException {
-        while (reader.nextRow()) {
-            if (!columns.isPlaceholder()) {
-                return true;
+        int intervalSeconds = first.intervalSeconds();
+        if (intervalSeconds < MIN_INTERVAL_SECONDS || SECONDS_PER_HOUR % intervalSeconds != 0) {
+            throw reader.createError(
+                    first.lineNumber(),
+                    "interval_seconds='%d' must divide %d and be at least %d"
+                            .formatted(intervalSeconds, SECONDS_PER_HOUR, MIN_INTERVAL_SECONDS));
+        }
+        long intervalMillis = intervalSeconds * 1000L;
+        Instant windowStart =
+                eventStart.minusMillis(Math.floorMod(eventStart.toEpochMilli() - first.startMillis(), intervalMillis));
+        var table = new ReadingsTable(windowStart, intervalSeconds, new TreeMap<>());
+        for (var row = first; row != null; row = rows.readRow()) {
+            if (row.intervalSeconds() != intervalSeconds) {
+                throw reader.createError(
+                        row.lineNumber(),
+                        "interval_seconds='%d' differs from %d on line %d; a file must have one interval length"
+                                .formatted(row.intervalSeconds(), intervalSeconds, first.lineNumber()));
+            }
+            long offsetMillis = row.startMillis() - windowStart.toEpochMilli();
+            long offset = offsetMillis / intervalMillis;
+            if (offsetMillis % intervalMillis != 0 || offset != (int) offset) {
+                throw reader.createError(
+                        row.lineNumber(),
+                        "interval_start='%s' is not on the grid of %d s that starts on line %d, or is centuries away"
+                                .formatted(
+                                        Instant.ofEpochMilli(row.startMillis()), intervalSeconds, first.lineNumber()));
+            }
+            DeviceReadings.Builder device =
+                    table.devices.computeIfAbsent(row.deviceId(), _ -> new DeviceReadings.Builder());
+            if (row.quality() != ReadingRows.Quality.MISSING) {
+                int flags = row.quality() == ReadingRows.Quality.ESTIMATED ? ReadingFlags.ESTIMATED : 0;
+                device.acceptReading((int) offset, row.getWattHours(), ReadingFlags.PRESENT | flags);
             }
         }
-        return false;
+        return table;
     }
 
     /** Returns the first interval boundary at or after {@code instant}. */

@@ -75,7 +75,7 @@ public final class DeviceCommand {
                 throws IOException {
             List<String> deviceIds = new ArrayList<>();
             List<String> allHomeIds = new ArrayList<>(requireNonNullElse(homeIds, List.of()));
-            selection.addRestrictedIds(client, kind, deviceIds, allHomeIds, getErr());
+            selection.addRestrictedIds(kind, deviceIds, allHomeIds, getErr());
             Instant end = getTimes().parseTime("--until", until);
             return client.addExemption(
                     idempotencyKey, new ExemptionRequest(kind, deviceIds, allHomeIds, reason, end, eventId));
@@ -94,7 +94,9 @@ public final class DeviceCommand {
                 return super.runCommand(client);
             }
             ExemptionImportReport report = ExemptionImportCommand.sendFile(
-                    client, ExemptionImportCommand.createRequest(medicalList.get()), getErr());
+                    client,
+                    selection.options.createUpload(ExemptionImportCommand.PATH, medicalList.get(), getIdempotencyKey()),
+                    getErr());
             printResult(report, out -> ExemptionImportCommand.printReport(report, out));
             return getExitStatus(requireNonNull(report.outcome()));
         }

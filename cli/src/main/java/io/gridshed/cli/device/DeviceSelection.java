@@ -1,10 +1,10 @@
 package io.gridshed.cli.device;
 
+import io.gridshed.cli.common.FileOptions;
 import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.operator.Checks;
-import io.gridshed.client.operator.ExemptionColumns;
 import io.gridshed.client.operator.ExemptionKind;
-import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -15,11 +15,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The devices that a command acts on, as a picocli mixin. */
 final class DeviceSelection {
+    private static final List<String> LIST_COLUMNS = List.of("home_id or device_id");
+
+    @Mixin
+    FileOptions options = new FileOptions();
+
     @Parameters(paramLabel = "DEVICE_ID", arity = "0..*")
     private List<String> deviceIds = new ArrayList<>();
 
@@ -39,39 +45,37 @@ final class DeviceSelection {
         if (file == null || !Files.isRegularFile(file)) {
             return Optional.empty();
         }
-        try (CsvReader reader = CsvReader.openReader(file, ExemptionColumns.REQUIRED_COLUMNS)) {
-            ExemptionColumns columns = ExemptionColumns.findColumns(reader);
-            boolean isMedicalList = !columns.deviceId().isPresent()
-                    || columns.reason().isPresent()
-                    || columns.until().isPresent();
+        try (CsvReader reader = options.openReader(file, LIST_COLUMNS, null)) {
+            boolean isMedicalList = !reader.getColumn("device_id").isPresent() || hasReasonOrEnd(reader);
             return isMedicalList ? Optional.of(file) : Optional.empty();
         }
     }
 
     /** Adds the named devices, and the devices and homes of the file, which it reads as a medical list. */
-    void addRestrictedIds(
-            OperatorClient client, ExemptionKind kind, List<String> allDeviceIds, List<String> homeIds, PrintWriter err)
+    void addRestrictedIds(ExemptionKind kind, List<String> allDeviceIds, List<String> homeIds, PrintWriter err)
             throws IOException {
         allDeviceIds.addAll(deviceIds);
         if (file == null) {
             return;
         }
-        try (CsvReader reader = CsvReader.openReader(file, ExemptionColumns.REQUIRED_COLUMNS)) {
-            ExemptionColumns columns = ExemptionColumns.findColumns(reader);
+        try (CsvReader reader = options.openReader(file, LIST_COLUMNS, null)) {
+            Column deviceId = reader.getColumn("device_id");
+            Column homeId = reader.getColumn("home_id");
             if (kind == ExemptionKind.EXEMPTION) {
-                ExemptionColumns.checkPremiseColumn(reader);
+                reader.checkSimilarNames();
             }
-            var accounts = new AccountColumnCheck(reader, columns);
             Set<String> fileDeviceIds = new LinkedHashSet<>();
             Set<String> fileHomeIds = new LinkedHashSet<>();
             while (reader.nextRow()) {
-                columns.checkRow(reader);
-                accounts.addRow();
-                if (!columns.deviceId().isEmpty()) {
-                    fileDeviceIds.add(columns.deviceId().getText());
+                if (deviceId.isEmpty() && homeId.isEmpty()) {
+                    throw reader.createError(
+                            "the row has neither a home_id nor a device_id; add one, or remove the row");
                 }
-                if (!columns.homeId().isEmpty()) {
-                    fileHomeIds.add(columns.homeId().getText());
+                if (!deviceId.isEmpty()) {
+                    fileDeviceIds.add(deviceId.getText());
+                }
+                if (!homeId.isEmpty()) {
+                    fileHomeIds.add(homeId.getText());
                 }
                 if (Math.max(fileDeviceIds.size(), fileHomeIds.size()) > Checks.MAX_ID_COUNT) {
                     throw reader.createError("one command takes at most " + Checks.MAX_ID_COUNT
@@ -80,12 +84,10 @@ final class DeviceSelection {
             }
             Checks.checkInput(
                     fileDeviceIds.size() + fileHomeIds.size() > 0, file + ": no home or device follows the header");
-            if (kind == ExemptionKind.EXEMPTION) {
-                accounts.checkValues(client);
-            }
-            if (columns.reason().isPresent() || columns.until().isPresent()) {
+            if (hasReasonOrEnd(reader)) {
                 err.println(file + ": the reasons and ends of the rows are ignored; --reason and --until apply to all");
             }
+            FileOptions.describeIgnoredColumns(reader).ifPresent(err::println);
             allDeviceIds.addAll(fileDeviceIds);
             homeIds.addAll(fileHomeIds);
         }
@@ -94,7 +96,7 @@ final class DeviceSelection {
     List<String> readDeviceIds() throws IOException {
         List<String> allIds = new ArrayList<>(deviceIds);
         if (file != null) {
-            try (CsvReader reader = CsvReader.openReader(file, List.of("device_id"))) {
+            try (CsvReader reader = options.openReader(file, List.of("device_id"), null)) {
                 CsvReader.Column deviceId = reader.getColumn("device_id");
                 while (reader.nextRow()) {
                     if (allIds.size() >= Checks.MAX_ID_COUNT) {
@@ -107,5 +109,9 @@ final class DeviceSelection {
             Checks.checkInput(allIds.size() > deviceIds.size(), file + ": no device follows the header");
         }
         return allIds;
+    }
+
+    private static boolean hasReasonOrEnd(CsvReader reader) {
+        return reader.listColumns("reason").size() + reader.listColumns("until").size() > 0;
     }
 }

@@ -6,54 +6,32 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
 import io.gridshed.cli.operator.ChangeCommand;
-import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
-import io.gridshed.client.http.MediaTypes;
+import io.gridshed.cli.operator.UploadCommand;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.ExemptionImportReport;
 import io.gridshed.client.operator.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code gridshed exemption import}. */
 @Command(
         name = "import",
-        description = "Load a medical list. It only adds exemptions, and a file with a defect changes nothing.")
-final class ExemptionImportCommand extends OperatorCommand {
+        description = "Load a medical list. It only adds exemptions, and a file with a defect changes nothing.",
+        footer = "Columns: home_id, device_id or both; optionally reason and until.")
+final class ExemptionImportCommand extends UploadCommand {
+    static final String PATH = "/v1/exemption-imports";
+
     private static final int MAX_LISTED_LINE_COUNT = 20;
-
-    @Parameters(paramLabel = "FILE", description = "Columns: home_id, device_id or both; optionally reason and until.")
-    private Path file = Path.of("");
-
-    @Option(
-            names = "--date-format",
-            paramLabel = "FORMAT",
-            description = "MM/DD/YYYY or DD/MM/YYYY (default: the one that the file's dates permit).")
-    private @Nullable String dateFormat;
-
-    @Option(names = "--dry-run", description = "Check the file and count its changes, but change nothing.")
-    private boolean isDryRun;
 
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
-        ExemptionImportReport report = sendFile(
-                client,
-                createRequest(file).withQuery("date_format", dateFormat).withQuery("dry_run", isDryRun),
-                getErr());
+        ExemptionImportReport report = sendFile(client, createRequest(PATH), getErr());
         printResult(report, out -> printReport(report, out));
         return ChangeCommand.getExitStatus(requireNonNull(report.outcome()));
-    }
-
-    static ApiRequest createRequest(Path file) {
-        return ApiRequest.createRequest("POST", "/v1/exemption-imports")
-                .withQuery("file_name", file.getFileName())
-                .withFile(MediaTypes.CSV, file);
     }
 
     static ExemptionImportReport sendFile(OperatorClient client, ApiRequest request, PrintWriter err) {

@@ -21,6 +21,10 @@ public abstract class ChangeCommand extends OperatorCommand {
 
     protected abstract OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException;
 
+    protected final String getIdempotencyKey() {
+        return idempotencyKey;
+    }
+
     public static int getExitStatus(Outcome outcome) {
         return switch (outcome) {
             case ACKNOWLEDGED -> ExitStatus.SUCCESS;

@@ -1,8 +1,7 @@
 package io.gridshed.cli.readings;
 
+import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.readings.ReadingFileReport;
-import io.gridshed.client.readings.ReadingsClient;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -12,29 +11,31 @@ import picocli.CommandLine.Option;
         description = "Import and correct meter readings.",
         subcommands = {ReadingsCommand.Import.class, ReadingsCommand.Correct.class})
 public final class ReadingsCommand {
-    @Command(name = "import", description = "Add past readings. An interval that has a value keeps it.")
+    private static final String COLUMNS =
+            "Columns: device_id, interval_start, interval_seconds, and energy_wh, energy_kwh or energy; optionally unit, quality, direction, multiplier.";
+
+    @Command(
+            name = "import",
+            description = "Add past readings. An interval that has an actual value keeps it.",
+            footer = COLUMNS)
     static final class Import extends ReadingFileCommand {
         @Override
-        ReadingFileReport sendFile(ReadingsClient client, ReadingsClient.Upload upload) {
-            return client.importReadings(upload);
+        ApiRequest createRequest() {
+            return createRequest(ReadingFileReport.IMPORT_PATH);
         }
     }
 
-    @Command(name = "correct", description = "Replace readings. Results that used them get a new version.")
+    @Command(
+            name = "correct",
+            description = "Replace readings. Results that used them get a new version.",
+            footer = COLUMNS)
     static final class Correct extends ReadingFileCommand {
         @Option(names = "--reason", required = true, paramLabel = "TEXT", description = "Why the readings change.")
         private String reason = "";
 
-        @Option(
-                names = "--idempotency-key",
-                paramLabel = "KEY",
-                description = "Repeating the same file with this key has no further effect. Default: a random key.")
-        private String idempotencyKey = UUID.randomUUID().toString();
-
         @Override
-        ReadingFileReport sendFile(ReadingsClient client, ReadingsClient.Upload upload) {
-            getErr().println("Idempotency key: " + idempotencyKey);
-            return client.correctReadings(upload, reason, idempotencyKey);
+        ApiRequest createRequest() {
+            return createRequest(ReadingFileReport.CORRECTION_PATH).withQuery("reason", reason);
         }
     }
 }

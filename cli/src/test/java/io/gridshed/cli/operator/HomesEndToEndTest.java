@@ -191,7 +191,7 @@ class HomesEndToEndTest {
         assertRefused(
                 "device exempt --device-file",
                 "device_id,%s\nacct%d,7%<d\n".formatted(column, number),
-                "line 2: " + column + "='7" + number + "' is the home of device_id='acct" + number + "'");
+                "{columns: {\"" + column + "\": home_id}}");
     }
 
     @Test
@@ -203,12 +203,16 @@ class HomesEndToEndTest {
     }
 
     @Test
-    void ignoresACustomerButNoPremiseInAFileOfDevices() throws IOException {
+    void ignoresAColumnThatMayHoldHomesOnlyByAMapping() throws IOException {
         enrollDevices("c1,north,thermostat,3,h61");
 
-        cluster.runForJson("device exempt --device-file", writeFile("device_id,Customer\nc1,J Doe\n"));
+        cluster.runForJson(
+                "device exempt --mapping",
+                writeFile("columns: {Customer: ignore}"),
+                "--device-file",
+                writeFile("device_id,Customer\nc1,J Doe\n"));
 
-        assertRefused("device exempt --device-file", "device_id,Premise ID\nc1,h61\n", "rename it to home_id");
+        assertRefused("device exempt --device-file", "device_id,Premise ID\nc1,h61\n", "may be meant for home_id");
     }
 
     @Test
@@ -248,7 +252,7 @@ class HomesEndToEndTest {
         assertRefused(
                 "exemption import", "home_id\nh20\nPatient-1\n", "line 3: home_id='Patient-1' is spelled 'patient-1'");
         assertRefused("exemption import", "device_id\nP1\n", "line 2: device_id='P1' is spelled 'p1'");
-        assertRefused("exemption import", "device_id,Premise ID\np1,h20\n", "rename it to home_id");
+        assertRefused("exemption import", "device_id,Premise ID\np1,h20\n", "may be meant for home_id");
         assertRefused(
                 "exemption import",
                 "home_id,until\nh20,06/07/2090\n",

@@ -17,7 +17,6 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.readings.ReadingFileReport;
-import io.gridshed.client.readings.ReadingsClient;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
@@ -114,7 +113,7 @@ class ReadingsCommandTest {
         CLOSER.register(CenterNode.startNode(center));
 
         String devices =
-                "device_id,region,device_type,rated_kw\n" + "abcdefghijk".replaceAll("[a-z]", "$0,north,battery,5\n");
+                "device_id,region,device_type,rated_kw\n" + "abcdefghijkxy".replaceAll("[a-z]", "$0,north,battery,5\n");
         Run enrollment = await().atMost(Duration.ofMinutes(2))
                 .until(() -> sendFile(devices, "device", "import"), run -> run.exitStatus() != ExitStatus.PENDING);
         assertThat(enrollment.exitStatus()).as(enrollment.output()).isZero();
@@ -141,6 +140,50 @@ class ReadingsCommandTest {
         assertThat(run.exitStatus()).isZero();
         assertThat(run.output()).contains("Of 2 readings: 2 counted, 0 repeated");
         assertThat(readValues("a")).containsExactly(-12, null, 30);
+    }
+
+    @Test
+    void replacesAnEstimateByItsActualValueAndStoresNoMissingValue() throws IOException {
+        String header = HEADER.replace("\n", ",Quality,Cost\n");
+        String estimates =
+                header + formatRow("x", 0, "10,E") + formatRow("x", 300, "0,Missing") + formatRow("x", 600, "30,A");
+        assertThat(sendFile(estimates, "readings", "import", "--json").output())
+                .containsIgnoringWhitespaces("\"estimated_count\":1", "\"missing_count\":1", "[\"Cost\"]");
+        assertThat(readValues("x")).containsExactly(10, null, 30);
+
+        assertThat(sendFile(header + formatRow("x", 0, "12,A"), "readings", "import")
+                        .output())
+                .contains("1 counted");
+        assertThat(sendFile(estimates, "readings", "import").output()).contains("2 repeated, 0 conflicted");
+
+        assertThat(readValues("x")).containsExactly(12, null, 30);
+    }
+
+    @Test
+    void readsAFileByAMappingThatIsSentOrSaved() throws IOException {
+        String mapping = Files.writeString(directory.resolve("ami.yaml"), """
+                columns: {Meter: device_id, Time: interval_start, Usage: energy}
+                units: {Usage: kwh}
+                constants: {interval_seconds: 300}
+                identifiers: {device_id: {pattern: '[a-z]'}}
+                date_format: DD/MM/YYYY
+                time_zone: UTC
+                """).toString();
+        String file = "Meter,Time,Usage\ny,%td/%<tm/%<tY %<tR,0.02\n".formatted(START.atOffset(ZoneOffset.UTC));
+
+        assertThat(sendFile(file, "readings", "import", "--mapping", mapping, "--expected-row-count=2")
+                        .output())
+                .contains("has 1 rows");
+        assertThat(sendFile(file, "readings", "import", "--mapping", mapping).output())
+                .contains("1 counted");
+        assertThat(runCommand("mapping", "set", "ami", mapping).exitStatus()).isZero();
+        assertThat(runCommand("mapping", "list").output()).contains("ami", "DD/MM/YYYY");
+        assertThat(sendFile(file, "readings", "import", "--mapping-name=ami").output())
+                .contains("1 repeated");
+        assertThat(runCommand("mapping", "remove", "ami").exitStatus()).isZero();
+        assertThat(sendFile(file, "readings", "import", "--mapping-name=ami").output())
+                .contains("is not saved");
+        assertThat(readValues("y")).containsExactly(20, null, null);
     }
 
     @Test
@@ -231,7 +274,7 @@ class ReadingsCommandTest {
     void answersAFileAboveTheLimitWithAStatusThatIsNotFinal() throws IOException {
         var cluster = new ClusterDirectory(directory.resolve("cluster/cluster.yaml"));
         List<NodeConfig> nodes = cluster.readConfig().getSiteNodes(ClusterConfig.CENTER);
-        ApiRequest request = ApiRequest.createRequest("POST", ReadingsClient.IMPORT_PATH)
+        ApiRequest request = ApiRequest.createRequest("POST", ReadingFileReport.IMPORT_PATH)
                 .withQuery("dry_run", true)
                 .withFile(
                         MediaTypes.CSV,

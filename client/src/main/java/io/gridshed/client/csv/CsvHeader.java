@@ -1,242 +1,134 @@
 package io.gridshed.client.csv;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import io.gridshed.client.csv.CsvRecords.CsvRecord;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * The header row of a CSV file: the first record that holds every required column under some separator.
- *
- * @param lineNumber the line on which it starts
- * @param lastLineNumber the last line before the rows; a quoted name may hold line breaks
- * @param columnKeys the column names as {@link #toKey} normalizes them
- */
-record CsvHeader(
-        char separator, long lineNumber, long lastLineNumber, List<String> columnNames, List<String> columnKeys) {
+/** The header of a CSV file: the first record that has every required column under some separator. Thread-safe. */
+final class CsvHeader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
-    private static final int MAX_HEADER_CHARS = BoundedLineStream.MAX_LINE_BYTES;
-    private static final char BYTE_ORDER_MARK = '\uFEFF';
-    private static final char[] SEPARATORS = {',', ';', '\t', '|'};
-    private static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\r\n]");
     private static final CharMatcher SIGNIFICANT = CharMatcher.forPredicate(Character::isLetterOrDigit);
-
-    /** A word with a digit, unless it is a numbered column name such as "Phone1". */
-    private static final Pattern IDENTIFIER = Pattern.compile("(?!.*\\p{L}{3}_?\\d$)(?=.*\\d)[^\\s,;|]+");
 
     /** Under a wrong separator, quotes stay in the names, or several columns are read as one. */
     private static final Comparator<CsvHeader> BEST_FIT_FIRST = Comparator.comparingInt(
-                    (CsvHeader header) -> CharMatcher.is('"').countIn(String.join("", header.columnNames())))
-            .thenComparingInt(header -> -header.columnNames().size());
+                    (CsvHeader header) -> header.listMissingColumns().size())
+            .thenComparingInt(header -> CharMatcher.is('"').countIn(String.join("", header.record.cells())))
+            .thenComparingInt(header -> -header.keys.size());
 
-    /** Consumes {@code lines} up to and including the header. */
-    static CsvHeader findHeader(BufferedReader lines, String sourceName, List<String> requiredColumns)
-            throws IOException {
-        List<String> fewestMissing = requiredColumns;
-        long closestLineNumber = 0;
-        for (long lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
-            for (CsvHeader header : peekCandidates(lines, lineNumber)) {
-                List<String> missing = findMissingColumns(header.columnKeys(), requiredColumns);
-                if (missing.isEmpty()) {
-                    header.skipLines(lines);
-                    return requiredColumns.size() == 1
-                            ? header.skipIfTitle(lines, sourceName, requiredColumns)
-                            : header;
-                }
-                if (missing.size() < fewestMissing.size()) {
-                    fewestMissing = missing;
-                    closestLineNumber = lineNumber;
-                }
-            }
-            if (lines.readLine() == null) {
-                break;
-            }
-        }
-        if (closestLineNumber > 0) {
-            throw new InvalidInputException("%s, line %d: the header lacks the required column %s"
-                    .formatted(sourceName, closestLineNumber, String.join(", ", fewestMissing)));
-        }
-        throw new InvalidInputException("%s: no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
-                .formatted(sourceName, String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT));
-    }
+    final CsvRecord record;
+    final char separator;
+    final ColumnMapping mapping;
+    final List<String> requiredColumns;
 
-    /** Returns whether {@code cells} have the name of the only required column, and cannot be told to be a row of data. */
-    boolean isPossibleHeader(List<String> cells, List<String> requiredColumns) {
-        return requiredColumns.size() == 1
-                && cells.stream().anyMatch(cell -> isRequiredName(cell, requiredColumns))
-                && (hasLabel(requiredColumns) || !hasIdentifier(cells, requiredColumns));
-    }
+    /** The column names as {@link #toKey} normalizes them. */
+    final List<String> keys;
 
-    /** Returns the index of a cell that has the name of the only required column, and is in another column, or -1. */
-    int findMisplacedName(List<String> cells, List<String> requiredColumns) {
-        return requiredColumns.size() != 1
-                ? -1
-                : IntStream.range(0, cells.size())
-                        .filter(index -> isRequiredName(cells.get(index), requiredColumns)
-                                && !isRequiredName(columnNames.get(index), requiredColumns))
-                        .findFirst()
-                        .orElse(-1);
-    }
+    private final Map<String, List<Integer>> indexesByMeaning = new ConcurrentHashMap<>();
 
-    static boolean hasIdentifierAt(List<String> cells, int index) {
-        return index >= 0
-                && index < cells.size()
-                && IDENTIFIER.matcher(cells.get(index)).matches();
-    }
-
-    String describeAmbiguity() {
-        return "the row is another header than that on line %d; remove the title or this column name, or split the file"
-                .formatted(lineNumber);
-    }
-
-    private static boolean isRequiredName(String cell, List<String> requiredColumns) {
-        return findMissingColumns(List.of(toKey(cell)), requiredColumns).isEmpty();
-    }
-
-    private IntStream streamRequiredIndexes(List<String> requiredColumns) {
-        return IntStream.range(0, columnNames.size())
-                .filter(index -> isRequiredName(columnNames.get(index), requiredColumns));
-    }
-
-    /** Returns the elements of {@code cells} in the required column. */
-    private Stream<String> streamRequiredCells(List<String> cells, List<String> requiredColumns) {
-        return streamRequiredIndexes(requiredColumns)
-                .filter(index -> index < cells.size())
-                .mapToObj(cells::get);
-    }
-
-    private boolean hasIdentifier(List<String> cells, List<String> requiredColumns) {
-        return streamRequiredCells(cells, requiredColumns).anyMatch(IDENTIFIER.asMatchPredicate());
-    }
-
-    /** Returns whether the required name is the value of a label, as in "Sorted by:,Home ID". */
-    private boolean hasLabel(List<String> requiredColumns) {
-        return streamRequiredIndexes(requiredColumns)
-                .anyMatch(index -> index > 0
-                        && columnNames.get(index - 1).endsWith(":")
-                        && !columnNames.get(index).endsWith(":"));
-    }
-
-    private boolean isTitleOf(CsvHeader next, List<String> requiredColumns) {
-        return !hasIdentifier(next.columnNames(), requiredColumns)
-                && (hasLabel(requiredColumns)
-                        || columnNames.size() == 1
-                        || streamRequiredCells(next.columnNames(), requiredColumns)
-                                .anyMatch(cell -> isRequiredName(cell, requiredColumns)));
-    }
-
-    /**
-     * A title can hold one required column, and so can a cell of the first row. Returns the next record with a value if this
-     * one is its title, and throws if either of the two can be the header.
-     */
-    private CsvHeader skipIfTitle(BufferedReader lines, String sourceName, List<String> requiredColumns)
-            throws IOException {
-        long nextLineNumber = lastLineNumber + 1;
-        while (true) {
-            List<CsvHeader> candidates = peekCandidates(lines, nextLineNumber);
-            boolean isDataRow = !hasLabel(requiredColumns)
-                    && candidates.stream()
-                            .anyMatch(next -> next.separator() == separator
-                                    && hasIdentifier(next.columnNames(), requiredColumns));
-            for (CsvHeader next : candidates) {
-                if (!isDataRow && isPossibleHeader(next.columnNames(), requiredColumns)) {
-                    if (!isTitleOf(next, requiredColumns)) {
-                        throw new InvalidInputException(
-                                "%s, line %d: %s".formatted(sourceName, nextLineNumber, describeAmbiguity()));
-                    }
-                    next.skipLines(lines);
-                    return next;
-                }
-            }
-            boolean isEmptyLine = candidates.stream()
-                    .anyMatch(next -> next.separator() == separator
-                            && next.lastLineNumber() == next.lineNumber()
-                            && String.join("", next.columnNames()).isEmpty());
-            if (!isEmptyLine || nextLineNumber > MAX_TITLE_LINE_COUNT || lines.readLine() == null) {
-                return new CsvHeader(separator, lineNumber, nextLineNumber - 1, columnNames, columnKeys);
-            }
-            nextLineNumber++;
-        }
-    }
-
-    private void skipLines(BufferedReader lines) throws IOException {
-        for (long skipped = lineNumber; skipped <= lastLineNumber; skipped++) {
-            lines.readLine();
-        }
-    }
-
-    /** Parses the next record under each separator, and consumes only a byte-order mark. */
-    private static List<CsvHeader> peekCandidates(BufferedReader lines, long lineNumber) throws IOException {
-        lines.mark(1);
-        if (lines.read() != BYTE_ORDER_MARK) {
-            lines.reset();
-        }
-        List<CsvHeader> candidates = new ArrayList<>();
-        for (char separator : SEPARATORS) {
-            lines.mark(MAX_HEADER_CHARS + 1);
-            parseRecord(lines, separator, lineNumber).ifPresent(candidates::add);
-            lines.reset();
-        }
-        candidates.sort(BEST_FIT_FIRST);
-        return candidates;
-    }
-
-    /** Returns nothing for a malformed record, such as a title with an unclosed quote. */
-    private static Optional<CsvHeader> parseRecord(Reader input, char separator, long lineNumber) throws IOException {
-        var prefix = new PrefixReader(input);
-        List<String> names = new ArrayList<>();
-        long lastLineNumber = lineNumber;
-        try (CsvParser parser = CsvReader.createParser(prefix, separator)) {
-            parser.nextToken();
-            while (parser.nextToken() == JsonToken.VALUE_STRING) {
-                lastLineNumber += LINE_BREAK.matcher(parser.getText()).results().count();
-                names.add(CharMatcher.whitespace().trimAndCollapseFrom(parser.getText(), ' '));
-            }
-        } catch (JsonProcessingException _) {
-            return Optional.empty();
-        }
-        return prefix.isTruncated
-                ? Optional.empty()
-                : Optional.of(new CsvHeader(
-                        separator,
-                        lineNumber,
-                        lastLineNumber,
-                        names,
-                        names.stream().map(CsvHeader::toKey).toList()));
-    }
-
-    private static List<String> findMissingColumns(List<String> columnKeys, List<String> requiredColumns) {
-        return requiredColumns.stream()
-                .filter(column -> Splitter.on(" or ")
-                        .splitToStream(column)
-                        .map(CsvHeader::toKey)
-                        .noneMatch(columnKeys::contains))
+    CsvHeader(CsvRecord record, char separator, ColumnMapping mapping, List<String> requiredColumns) {
+        this.record = record;
+        this.separator = separator;
+        this.mapping = mapping;
+        this.requiredColumns = requiredColumns;
+        keys = IntStream.range(0, record.cells().size())
+                .mapToObj(index -> toKey(getName(index)))
                 .toList();
     }
 
-    /** Returns whether the keys differ by one added, missing or replaced character, or by two transposed ones. */
-    static boolean isMisspelling(String key, String expectedKey) {
-        int prefixLength = Strings.commonPrefix(key, expectedKey).length();
-        int suffixLength = Strings.commonSuffix(key.substring(prefixLength), expectedKey.substring(prefixLength))
-                .length();
-        String actual = key.substring(prefixLength, key.length() - suffixLength);
-        String expected = expectedKey.substring(prefixLength, expectedKey.length() - suffixLength);
-        return Math.max(actual.length(), expected.length()) <= 1
-                || (actual.length() == 2 && expected.contentEquals(new StringBuilder(actual).reverse()));
+    /** Consumes the lines of {@code text} that precede the header. */
+    static CsvHeader findHeader(
+            BufferedReader text, String sourceName, ColumnMapping mapping, List<String> requiredColumns)
+            throws IOException {
+        String defect = ": no header with the columns %s in lines 1 to %d; expected CSV text in UTF-8"
+                .formatted(String.join(", ", requiredColumns), MAX_TITLE_LINE_COUNT);
+        List<String> fewestMissing = requiredColumns;
+        for (int lineNumber = 1; lineNumber <= MAX_TITLE_LINE_COUNT; lineNumber++) {
+            String prefix = peekPrefix(text);
+            Optional<CsvHeader> header = requireNonNullElse(mapping.headerLine(), lineNumber) == lineNumber
+                    ? parseHeader(prefix, lineNumber, mapping, requiredColumns)
+                    : Optional.empty();
+            List<String> missing = header.map(CsvHeader::listMissingColumns).orElse(requiredColumns);
+            if (missing.isEmpty() && header.isPresent()) {
+                return header.get();
+            }
+            if (missing.size() < fewestMissing.size()) {
+                fewestMissing = missing;
+                defect = ", line %d: the header lacks the required column %s"
+                        .formatted(lineNumber, String.join(", ", missing));
+            }
+            if (!CsvRecords.LINE_BREAK.matcher(prefix).find() || text.readLine() == null) {
+                break;
+            }
+        }
+        String meaning =
+                splitMeanings(Iterables.getFirst(fewestMissing, "")).findFirst().orElseThrow();
+        throw new InvalidInputException("%s%s. If a column has another name, pass --mapping with %s"
+                .formatted(sourceName, defect, ColumnMapping.formatColumn("NAME", meaning)));
+    }
+
+    /** Returns the position, as in "column 3", for a column without a name. */
+    String getName(int index) {
+        String name = CharMatcher.whitespace().collapseFrom(record.getCell(index), ' ');
+        return name.isEmpty() ? "column " + (index + 1) : name;
+    }
+
+    Optional<String> findMappedMeaning(int index) {
+        return ColumnMapping.findEntry(mapping.columns(), keys.get(index));
+    }
+
+    /** Returns the columns that have {@code meaning}, in the order of {@link #getPrecedence}. */
+    List<Integer> listIndexes(String meaning) {
+        return indexesByMeaning.computeIfAbsent(
+                meaning,
+                _ -> IntStream.range(0, keys.size())
+                        .boxed()
+                        .filter(index -> findMappedMeaning(index)
+                                .map(meaning::equals)
+                                .orElseGet(() -> KnownColumns.TABLE.isKnownName(keys.get(index), meaning)))
+                        .sorted(Comparator.comparingInt(index -> getPrecedence(index, meaning)))
+                        .toList());
+    }
+
+    /** A mapped column comes first, then one with the meaning's own name, then one with another known name. */
+    int getPrecedence(int index, String meaning) {
+        return findMappedMeaning(index).isPresent() ? 0 : keys.get(index).equals(toKey(meaning)) ? 1 : 2;
+    }
+
+    /** Returns, for each required column, the indexes of its alternatives. */
+    Stream<IntSummaryStatistics> streamRequiredIndexes() {
+        return requiredColumns.stream()
+                .map(column -> splitMeanings(column)
+                        .flatMap(meaning -> listIndexes(meaning).stream())
+                        .collect(Collectors.summarizingInt(index -> index)))
+                .filter(indexes -> indexes.getCount() > 0);
+    }
+
+    List<String> listMissingColumns() {
+        return requiredColumns.stream()
+                .filter(column -> splitMeanings(column)
+                        .allMatch(meaning -> listIndexes(meaning).isEmpty()
+                                && !mapping.constants().containsKey(meaning)))
+                .toList();
     }
 
     /** Drops letter case, quotes, spaces, punctuation and a byte-order mark: "Rated (kW)" equals "rated_kw". */
@@ -244,25 +136,33 @@ record CsvHeader(
         return SIGNIFICANT.retainFrom(name).toLowerCase(Locale.ROOT);
     }
 
-    /** Ends after {@link #MAX_HEADER_CHARS}, so that the mark of its source stays valid, and leaves the source open. */
-    private static final class PrefixReader extends Reader {
-        private final Reader source;
-        private int remainingChars = MAX_HEADER_CHARS;
-        private boolean isTruncated;
+    private static Stream<String> splitMeanings(String requiredColumn) {
+        return Splitter.on(" or ").splitToStream(requiredColumn);
+    }
 
-        PrefixReader(Reader source) {
-            this.source = source;
+    private static Optional<CsvHeader> parseHeader(
+            String text, long lineNumber, ColumnMapping mapping, List<String> requiredColumns) throws IOException {
+        List<CsvHeader> candidates = new ArrayList<>();
+        for (char separator : List.of(',', ';', '\t', '|')) {
+            try {
+                CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber).readRecord();
+                if (record != null) {
+                    candidates.add(new CsvHeader(record, separator, mapping, requiredColumns));
+                }
+            } catch (JsonProcessingException _) {
+                // A title may have an unclosed quote.
+            }
         }
+        return candidates.stream().min(BEST_FIT_FIRST);
+    }
 
-        @Override
-        public int read(char[] buffer, int offset, int length) throws IOException {
-            isTruncated = remainingChars == 0;
-            int charCount = isTruncated ? -1 : source.read(buffer, offset, Math.min(length, remainingChars));
-            remainingChars -= Math.max(charCount, 0);
-            return charCount;
-        }
-
-        @Override
-        public void close() {}
+    /** Returns as much text as a header may have, and consumes only a byte-order mark. */
+    private static String peekPrefix(BufferedReader text) throws IOException {
+        CharBuffer prefix = CharBuffer.allocate(1 << 16);
+        text.mark(prefix.capacity() + 1);
+        while (prefix.hasRemaining() && text.read(prefix) >= 0) {}
+        text.reset();
+        int markLength = (int) text.skip(prefix.get(0) == '\uFEFF' ? 1 : 0);
+        return prefix.flip().position(markLength).toString();
     }
 }

@@ -1,63 +1,58 @@
 package io.gridshed.client.csv;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import com.google.common.base.CharMatcher;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
+import io.gridshed.client.csv.CsvRecords.CsvRecord;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
 import java.io.BufferedReader;
-import java.io.CharArrayReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams the rows of a UTF-8 CSV file as spreadsheets save it.
+ * Streams the rows of a UTF-8 CSV file as spreadsheets save it, and finds columns by their meaning: a {@link ColumnMapping}
+ * declares it, or the column has that whole name or one of its {@link KnownColumns}.
  *
  * <p>It accepts a comma, semicolon, tab or vertical bar as the separator, a byte-order mark, title lines above the
- * header, any letter case and punctuation in column names, extra columns, empty rows, repeated headers and padded
- * values. Every defect is an {@link InvalidInputException} that names the source, line, column and value. Not
- * thread-safe.
+ * header, extra columns, empty rows, repeated headers and padded values. Every defect is an {@link InvalidInputException} that
+ * names the source, line, column and value. Not thread-safe.
  *
  * {@snippet :
  * try (CsvReader reader = CsvReader.openReader(file, List.of("device_id", "rated_kw"))) {
  *     CsvReader.Column ratedKw = reader.getColumn("rated_kw");
  *     while (reader.nextRow()) {
- *         total += ratedKw.getDouble();
+ *         total += ratedKw.getQuantity(Unit.KW);
  *     }
  * }
  * }
  */
 public final class CsvReader implements Closeable {
-    private static final CsvFactory FACTORY = CsvFactory.builder()
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxStringLength(BoundedLineStream.MAX_LINE_BYTES)
-                    .build())
-            .enable(CsvParser.Feature.TRIM_SPACES)
-            .build();
-    private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][+-]?\\d{1,3})?");
     private static final Pattern POSSIBLY_GROUPED = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final int MAX_EXACT_DIGIT_COUNT = 15;
@@ -65,208 +60,169 @@ public final class CsvReader implements Closeable {
 
     private final String sourceName;
     private final CsvHeader header;
-    private final List<String> requiredColumns;
-    private final CsvParser parser;
-    private final List<String> cells = new ArrayList<>();
+    private final RowSource rows;
+    private final Closeable input;
+    private final Set<String> absentMeanings = new LinkedHashSet<>();
+    private final BitSet usedIndexes = new BitSet();
 
-    /** By column index, the untrimmed values of the current row that contain a line break. */
-    private final Map<Integer, String> multilineCells = new HashMap<>();
-
-    private final Set<String> requestedKeys = new HashSet<>();
-    private final LastCharacterReader lines;
-    private final long precedingLineCount;
-
-    /** By column, the decimal mark of the earlier rows, or 0 if they had none. */
+    /** By column, the decimal mark of the earlier rows, or 0 if they had none. The last is that of constants. */
     private final char[] decimalMarks;
 
-    private long lineNumber;
+    private CsvRecord row;
 
-    /** The column in which the previous row had the name of the only required column, or -1. */
-    private int requiredNameIndex = -1;
-
-    private CsvReader(
-            Reader lines,
-            String sourceName,
-            CsvHeader header,
-            List<String> requiredColumns,
-            long precedingLineCount,
-            char[] decimalMarks)
-            throws IOException {
-        this.lines = new LastCharacterReader(lines);
-        this.sourceName = sourceName;
-        this.header = header;
-        this.requiredColumns = requiredColumns;
-        this.precedingLineCount = precedingLineCount;
-        this.decimalMarks = decimalMarks;
-        lineNumber = precedingLineCount;
-        parser = createParser(this.lines, header.separator());
+    /** Returns null after the last row. */
+    interface RowSource {
+        @Nullable
+        CsvRecord readRow() throws IOException;
     }
 
-    /** The header and the rows must agree on quotes, so both are read by this parser. */
-    static CsvParser createParser(Reader input, char separator) throws IOException {
-        CsvParser parser = FACTORY.createParser(input);
-        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
-        return parser;
+    private CsvReader(String sourceName, CsvHeader header, RowSource rows, Closeable input, char[] decimalMarks) {
+        this.sourceName = sourceName;
+        this.header = header;
+        this.rows = rows;
+        this.input = input;
+        this.decimalMarks = decimalMarks;
+        row = header.record;
     }
 
     /** Opens {@code file} and reads its header. A required column may list alternatives, as in "a or b". */
     public static CsvReader openReader(Path file, List<String> requiredColumns) throws IOException {
-        if (!Files.isReadable(file) || Files.isDirectory(file)) {
-            throw new InvalidInputException(file + ": the file does not exist or is not readable");
-        }
-        return openReader(Files.newInputStream(file), file.toString(), requiredColumns);
+        return openReader(openFile(file), file.toString(), requiredColumns);
     }
 
     /** Reads the header of {@code input}, which the reader then owns. Messages call it {@code sourceName}. */
     public static CsvReader openReader(InputStream input, String sourceName, List<String> requiredColumns)
             throws IOException {
-        var lines = new BufferedReader(
-                new InputStreamReader(new BoundedLineStream(input, sourceName), StandardCharsets.UTF_8), 1 << 16);
+        return openReader(input, sourceName, requiredColumns, ColumnMapping.EMPTY, null);
+    }
+
+    /** @param expectedRowCount the number of rows that the file must have, or null */
+    public static CsvReader openReader(
+            InputStream input,
+            String sourceName,
+            List<String> requiredColumns,
+            ColumnMapping mapping,
+            @Nullable Long expectedRowCount)
+            throws IOException {
+        var text = new BufferedReader(new InputStreamReader(input, StandardCharsets.UTF_8));
         try {
-            CsvHeader header = CsvHeader.findHeader(lines, sourceName, requiredColumns);
-            return new CsvReader(
-                    lines,
-                    sourceName,
-                    header,
-                    requiredColumns,
-                    header.lastLineNumber(),
-                    new char[header.columnKeys().size()]);
+            CsvHeader header = CsvHeader.findHeader(text, sourceName, mapping, requiredColumns);
+            var rows = new CheckedRows(text, sourceName, header, expectedRowCount);
+            return new CsvReader(sourceName, header, rows, text, new char[header.keys.size() + 1]);
         } catch (IOException | RuntimeException e) {
-            lines.close();
+            text.close();
             throw e;
         }
     }
 
-    /** Returns a view of one column in the current row. A column that the file lacks is empty in every row. */
-    public Column getColumn(String name) {
-        String key = CsvHeader.toKey(name);
-        int index = header.columnKeys().indexOf(key);
-        if (index != header.columnKeys().lastIndexOf(key)) {
-            throw new InvalidInputException(
-                    "%s, line %d: the header has the column %s twice".formatted(sourceName, header.lineNumber(), name));
-        }
-        requestedKeys.add(key);
-        return new Column(name, index);
+    public static InputStream openFile(Path file) throws IOException {
+        Checks.checkInput(
+                Files.isReadable(file) && !Files.isDirectory(file),
+                file + ": the file does not exist or is not readable");
+        return Files.newInputStream(file);
     }
 
-    /** Returns the names in the header for which {@link #getColumn} was not called. */
-    public List<String> getIgnoredColumns() {
-        return findIgnoredColumns(_ -> true).stream().map(column -> column.name).toList();
+    public ColumnMapping getMapping() {
+        return header.mapping;
     }
 
-    /** Returns the ignored columns whose name, in lowercase letters and digits alone, satisfies {@code filter}. */
-    public List<Column> findIgnoredColumns(Predicate<String> filter) {
-        List<String> keys = header.columnKeys();
-        return IntStream.range(0, keys.size())
-                .filter(index -> !header.columnNames().get(index).isEmpty()
-                        && !requestedKeys.contains(keys.get(index))
-                        && filter.test(keys.get(index)))
-                .mapToObj(index -> new Column(header.columnNames().get(index), index))
-                .toList();
-    }
-
-    /** Returns the columns whose cell in the header is empty, each named by its position. */
-    public List<Column> findUnnamedColumns() {
-        return IntStream.range(0, header.columnNames().size())
-                .filter(index -> header.columnNames().get(index).isEmpty())
-                .mapToObj(index -> new Column("column " + (index + 1), index))
-                .toList();
-    }
-
-    /**
-     * Throws if the header lacks the optional column {@code name}, and an ignored column may be meant for it: its name is
-     * a misspelling of {@code name}, or has a match of the regular expression {@code synonyms}.
-     */
-    public void checkNoNearMiss(String name, String synonyms) {
-        String expectedKey = CsvHeader.toKey(name);
-        List<Column> nearMisses = findIgnoredColumns(
-                Pattern.compile(synonyms).asPredicate().or(key -> CsvHeader.isMisspelling(key, expectedKey)));
-        if (!header.columnKeys().contains(expectedKey) && !nearMisses.isEmpty()) {
+    /** Returns a view of one column in the current row. A column that the file lacks has the mapping's constant, or is empty. */
+    public Column getColumn(String meaning) {
+        List<Integer> indexes = header.listIndexes(meaning);
+        if (indexes.size() > 1
+                && header.getPrecedence(indexes.get(0), meaning) == header.getPrecedence(indexes.get(1), meaning)) {
+            String name = header.getName(indexes.get(1));
             throw createError(
-                    header.lineNumber(),
-                    "the column '%s' would be ignored; rename it to %s (converting any unit), or remove it"
-                            .formatted(InvalidInputException.truncateValue(nearMisses.getFirst().name), name));
+                    header.record.lineNumber(),
+                    "the header has the column %s twice, as '%s' and '%s'; remove one, or pass --mapping with %s"
+                            .formatted(
+                                    meaning,
+                                    header.getName(indexes.get(0)),
+                                    name,
+                                    ColumnMapping.formatColumn(name, "ignore")));
+        }
+        return new Column(meaning, indexes.isEmpty() ? getColumnCount() : indexes.getFirst());
+    }
+
+    /** Returns every column that has {@code meaning}, or else its constant, if there is one. */
+    public List<Column> listColumns(String meaning) {
+        List<Integer> indexes = header.listIndexes(meaning);
+        return (indexes.isEmpty() ? Stream.of(getColumnCount()) : indexes.stream())
+                .map(index -> new Column(meaning, index))
+                .filter(Column::isPresent)
+                .toList();
+    }
+
+    /** Returns the names of the columns that were not requested. */
+    public List<String> getIgnoredColumns() {
+        return streamUnusedIndexes()
+                .filter(index -> !header.record.getCell(index).isEmpty())
+                .mapToObj(header::getName)
+                .toList();
+    }
+
+    /** Returns the columns that were not requested, and that the mapping does not declare as ignored. */
+    public List<Column> listUndeclaredColumns() {
+        return streamUnusedIndexes()
+                .filter(index -> !header.findMappedMeaning(index).orElse("").equals(ColumnMapping.IGNORE))
+                .mapToObj(index -> new Column("", index))
+                .toList();
+    }
+
+    /** Throws if the file lacks a requested column, and an undeclared one may be meant for it. */
+    public void checkSimilarNames() {
+        for (Column column : listUndeclaredColumns()) {
+            for (String meaning : absentMeanings) {
+                if (KnownColumns.TABLE.isSimilarName(column.name, meaning)) {
+                    throw column.createNameQuestion("may be meant for " + meaning, meaning);
+                }
+            }
         }
     }
 
     /** Advances to the next row that has a value, and returns false at the end of the file. */
     public boolean nextRow() throws IOException {
-        long previousLineNumber = lineNumber;
-        try {
-            while (parser.nextToken() == JsonToken.START_ARRAY) {
-                if (readCells() && !isRepeatedHeader()) {
-                    // A header such as "Home ID,ICD-10" passes for data until an identifier follows under its name.
-                    if (CsvHeader.hasIdentifierAt(cells, requiredNameIndex)) {
-                        throw createError(previousLineNumber, header.describeAmbiguity());
-                    }
-                    requiredNameIndex = header.findMisplacedName(cells, requiredColumns);
-                    if (header.isPossibleHeader(cells, requiredColumns)) {
-                        throw createError(header.describeAmbiguity());
-                    }
-                    return true;
-                }
-            }
-            return false;
-        } catch (JsonProcessingException e) {
-            throw createError("malformed CSV in or after this row: " + e.getOriginalMessage());
-        }
+        CsvRecord next = rows.readRow();
+        row = requireNonNullElse(next, row);
+        return next != null;
     }
 
-    /** Returns whether the current row ends before a column for which {@link #getColumn} was called. */
-    public boolean lacksRequestedCell() {
-        List<String> keys = header.columnKeys();
-        return cells.size() < keys.size()
-                && keys.subList(cells.size(), keys.size()).stream().anyMatch(requestedKeys::contains);
-    }
-
-    /** Returns whether the current row ends before the header does. */
-    public boolean lacksCell() {
-        return cells.size() < header.columnKeys().size();
-    }
-
-    /** Call it after {@link #nextRow} has returned false. */
-    public boolean endsWithoutLineBreak() {
-        return lines.hasUnterminatedLine();
+    /** Returns whether the file ends in the current row, before its last column and without a line break. */
+    public boolean endsWithinRow() {
+        return row.isUnterminated() && row.cells().size() < getColumnCount();
     }
 
     /** Returns the number of columns in the header, those without a name included. */
     public int getColumnCount() {
-        return header.columnKeys().size();
+        return header.keys.size();
     }
 
     /** Returns the line, counted from 1, on which the current row starts. */
     public long getLineNumber() {
-        return lineNumber;
+        return row.lineNumber();
     }
 
     /** Creates an error for the current row, prefixed with the source and line. */
     public InvalidInputException createError(String message) {
-        return createError(lineNumber, message);
+        return createError(row.lineNumber(), message);
     }
 
-    public InvalidInputException createError(long errorLineNumber, String message) {
-        return new InvalidInputException("%s, line %d: %s".formatted(sourceName, errorLineNumber, message));
+    public InvalidInputException createError(long lineNumber, String message) {
+        return CheckedRows.createError(sourceName, lineNumber, message);
     }
 
     @Override
     public void close() throws IOException {
-        parser.close();
+        input.close();
     }
 
-    /** Takes over the rows of a reader that has read none. */
-    CsvBlockSplitter splitRows(int blockChars) {
-        return new CsvBlockSplitter(lines, sourceName, header, blockChars);
+    RowSource getRows() {
+        return rows;
     }
 
     /** Returns a reader of {@code block} that continues from {@link #getDecimalMarks}. Any thread may call it. */
-    CsvReader openBlock(CsvBlockSplitter.Block block, String marks) throws IOException {
-        return new CsvReader(
-                new CharArrayReader(block.text(), 0, block.length()),
-                sourceName,
-                header,
-                requiredColumns,
-                block.precedingLineCount(),
-                marks.toCharArray());
+    CsvReader openBlock(List<CsvRecord> block, String marks) {
+        return new CsvReader(sourceName, header, new ArrayDeque<>(block)::poll, () -> {}, marks.toCharArray());
     }
 
     /** Returns the only state that earlier rows leave for later ones. */
@@ -274,78 +230,64 @@ public final class CsvReader implements Closeable {
         return new String(decimalMarks);
     }
 
-    private boolean readCells() throws IOException {
-        cells.clear();
-        multilineCells.clear();
-        boolean hasValue = false;
-        while (parser.nextToken() == JsonToken.VALUE_STRING) {
-            if (cells.isEmpty()) {
-                lineNumber = precedingLineCount + parser.currentTokenLocation().getLineNr();
-            }
-            String text = parser.getText();
-            if (text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0) {
-                multilineCells.putIfAbsent(cells.size(), text);
-            }
-            String cell = PADDING.trimFrom(text);
-            hasValue |= !cell.isEmpty();
-            if (cells.size() < header.columnKeys().size()) {
-                cells.add(cell);
-            } else if (!cell.isEmpty()) {
-                throw createError(
-                        "the row has more values than the %d columns of the header; quote values that contain '%c'"
-                                .formatted(header.columnKeys().size(), header.separator()));
-            }
-        }
-        if (!multilineCells.isEmpty() && !requiredColumns.isEmpty()) {
-            QuotedRows.findRepeatedColumn(header, requiredColumns.getFirst(), cells, multilineCells)
-                    .ifPresent(name -> {
-                        throw createError(
-                                ("a double quote joins several lines that each have a %s into one row; remove that quote,"
-                                                + " or the line breaks if the lines are one value")
-                                        .formatted(name));
-                    });
-        }
-        return hasValue;
-    }
-
-    private boolean isRepeatedHeader() {
-        for (int index = 0; index < cells.size(); index++) {
-            if (!CsvHeader.toKey(cells.get(index)).equals(header.columnKeys().get(index))) {
-                return false;
-            }
-        }
-        return cells.size() == header.columnKeys().size();
+    private IntStream streamUnusedIndexes() {
+        return IntStream.range(0, getColumnCount()).filter(index -> !usedIndexes.get(index));
     }
 
     /** One column of the current row. */
     public final class Column {
+        private final String meaning;
         private final String name;
         private final int index;
+        private final @Nullable String constant;
+        private final @Nullable Unit unit;
+        private final @Nullable Pattern pattern;
+        private final Map<String, String> mappedValues = new HashMap<>();
+        private final Map<String, String> codesByValue = new HashMap<>(Map.of(ColumnMapping.SKIP, ColumnMapping.SKIP));
         private final Map<String, Instant> instantCache = new HashMap<>();
         private final Map<String, List<Instant>> occurrenceCache = new HashMap<>();
         private final Map<String, Double> numberCache = new HashMap<>();
 
-        private Column(String name, int index) {
-            this.name = name;
+        /** An undeclared column has an empty {@code meaning}, and one that the file lacks has the index after the last. */
+        private Column(String meaning, int index) {
+            this.meaning = meaning;
             this.index = index;
+            boolean isInFile = index < getColumnCount();
+            String key = isInFile ? header.keys.get(index) : CsvHeader.toKey(meaning);
+            name = key.equals(CsvHeader.toKey(meaning)) ? meaning : header.getName(index);
+            constant = isInFile ? null : header.mapping.constants().get(meaning);
+            unit = ColumnMapping.findEntry(header.mapping.units(), key).orElse(null);
+            ColumnMapping.findEntry(header.mapping.values(), key)
+                    .orElse(Map.of())
+                    .forEach((value, replacement) ->
+                            mappedValues.put(Ascii.toLowerCase(value), Strings.nullToEmpty(replacement)));
+            KnownColumns.TABLE.getMeaning(meaning).values().forEach((code, values) -> {
+                codesByValue.put(code, code);
+                values.forEach(value -> codesByValue.put(Ascii.toLowerCase(value), code));
+            });
+            pattern = header.mapping.getIdentifierRule(meaning).pattern();
+            usedIndexes.set(index, !meaning.isEmpty());
+            if (!isPresent()) {
+                absentMeanings.add(meaning);
+            }
         }
 
         public String getName() {
             return name;
         }
 
-        /** Returns the trimmed value, in which invalid UTF-8 is replaced, for a column that need not be readable. */
-        public String getRawText() {
-            return index >= 0 && index < cells.size() ? cells.get(index) : "";
-        }
-
-        /** Returns whether the header has this column. */
         public boolean isPresent() {
-            return index >= 0;
+            return index < getColumnCount() || constant != null;
         }
 
         public boolean isEmpty() {
             return getOptionalText().isEmpty();
+        }
+
+        /** Returns the trimmed and mapped value, in which invalid UTF-8 is replaced, for a column that need not be readable. */
+        public String getRawText() {
+            String text = constant == null ? row.getCell(index) : constant;
+            return mappedValues.isEmpty() ? text : mappedValues.getOrDefault(Ascii.toLowerCase(text), text);
         }
 
         /** Returns the trimmed value, or the empty string. Removes the apostrophe that {@link CsvWriter} adds. */
@@ -366,6 +308,46 @@ public final class CsvReader implements Closeable {
             return text;
         }
 
+        /** Returns the result that {@link KnownColumns} has for the value, or {@link ColumnMapping#SKIP}. */
+        public String getCode() {
+            String code = codesByValue.get(Ascii.toLowerCase(getOptionalText()));
+            if (code == null) {
+                throw createValueQuestion(
+                        "is not a known value of " + meaning,
+                        "VALUE",
+                        ", where VALUE is one of " + new TreeSet<>(codesByValue.values()));
+            }
+            return code;
+        }
+
+        /** Throws unless the value is empty, or matches the mapping's pattern for this identifier. */
+        public void checkPattern() {
+            if (pattern != null && !isEmpty() && !pattern.matcher(getText()).matches()) {
+                throw createError("does not match the mapping's pattern " + pattern);
+            }
+        }
+
+        /** Returns the unit that the mapping declares. */
+        public Optional<Unit> findUnit() {
+            return Optional.ofNullable(unit);
+        }
+
+        /** Returns the number in the unit {@code target}, which the column has unless the mapping declares another. */
+        public double getQuantity(Unit target) {
+            return getQuantity(requireNonNullElse(unit, target), target);
+        }
+
+        public double getQuantity(Unit source, Unit target) {
+            if (!source.isConvertibleTo(target)) {
+                throw createError("has the unit %s, which cannot be converted to %s".formatted(source, target));
+            }
+            return source.convertValue(
+                    source == Unit.W || source == Unit.WH || source == Unit.SECONDS
+                            ? getUngroupedDouble()
+                            : getDouble(),
+                    target);
+        }
+
         /**
          * Returns a finite number with a decimal point or comma. A column must keep to one decimal mark, so that a
          * thousands separator is never read as one.
@@ -376,10 +358,7 @@ public final class CsvReader implements Closeable {
             if (!Double.isNaN(plain)) {
                 return plain;
             }
-            if (numberCache.size() >= MAX_CACHE_SIZE) {
-                numberCache.clear();
-            }
-            return numberCache.computeIfAbsent(text, this::parseDouble);
+            return parseCached(numberCache, this::parseDouble);
         }
 
         /** Parses digits with at most one point, if earlier rows have settled on that mark. Returns NaN for other text. */
@@ -413,7 +392,7 @@ public final class CsvReader implements Closeable {
             }
             if (mark == ','
                     && decimalMark == 0
-                    && header.separator() != ';'
+                    && header.separator != ';'
                     && POSSIBLY_GROUPED.matcher(text).matches()) {
                 throw createError("is ambiguous; write it with a decimal point and no thousands separator");
             }
@@ -429,14 +408,14 @@ public final class CsvReader implements Closeable {
          * As {@link #getDouble}, for a column in which values above 1,000 are common. Three digits after a mark are a
          * fraction only if an earlier row had that mark, or if it is a point in a comma-separated file.
          */
-        public double getUngroupedDouble() {
+        private double getUngroupedDouble() {
             String text = getText();
             Long integer = Longs.tryParse(text);
             if (integer != null) {
                 return integer.doubleValue();
             }
             if (decimalMarks[index] == 0
-                    && header.separator() != ','
+                    && header.separator != ','
                     && POSSIBLY_GROUPED.matcher(text).matches()) {
                 throw createError(
                         "is ambiguous; write it without a thousands separator, or with other than 3 decimals");
@@ -460,47 +439,59 @@ public final class CsvReader implements Closeable {
             return (long) value;
         }
 
-        /**
-         * Returns a date and time.
-         *
-         * @param zone the time zone of values without a UTC offset, the same in every call; null requires an offset
-         */
+        /** @param zone the time zone of values without a UTC offset, the same in every call; null requires an offset */
         public Instant getInstant(@Nullable ZoneId zone) {
-            String text = getText();
-            if (instantCache.size() >= MAX_CACHE_SIZE) {
-                instantCache.clear();
-            }
-            try {
-                return instantCache.computeIfAbsent(text, _ -> Timestamps.parseTimestamp(text, zone));
-            } catch (IllegalArgumentException e) {
-                throw createError(String.valueOf(e.getMessage()));
-            }
+            DateFormat format = header.mapping.dateFormat();
+            return parseCached(
+                    instantCache,
+                    text -> Timestamps.parseTimestamp(format == null ? text : format.toIsoOrder(text), zone));
         }
 
         /**
-         * Returns the instants that a date and time can mean: two for a local time in the hour that an autumn clock
-         * change repeats, none in the hour that a spring change skips, and otherwise one. Both arguments must be the same in every call.
-         *
-         * @param zone see {@link #getInstant}
-         * @param dateFormat null refuses a date whose order of day and month is ambiguous
+         * Returns the instants that a date and time can mean in the mapping's zone and date format: two for a local time in the hour
+         * that an autumn clock change repeats, none in the hour that a spring change skips, and otherwise one.
          */
-        public List<Instant> getOccurrences(@Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
-            if (occurrenceCache.size() >= MAX_CACHE_SIZE) {
-                occurrenceCache.clear();
-            }
-            return occurrenceCache.computeIfAbsent(getText(), text -> {
-                try {
-                    return Timestamps.parseOccurrences(text, zone, dateFormat);
-                } catch (IllegalArgumentException e) {
-                    throw createError(String.valueOf(e.getMessage()));
-                }
-            });
+        public List<Instant> getOccurrences() {
+            return parseCached(
+                    occurrenceCache,
+                    text -> Timestamps.parseOccurrences(
+                            text, getMapping().timeZone(), getMapping().dateFormat()));
         }
 
         /** Creates the error "SOURCE, line N: COLUMN='VALUE' {@code predicate}". */
         public InvalidInputException createError(String predicate) {
+            String value = InvalidInputException.truncateValue(requireNonNullElse(constant, row.getCell(index)));
+            return CsvReader.this.createError("%s='%s' %s".formatted(name, value, predicate));
+        }
+
+        /** Creates an error with the two mappings that decide what this column is. */
+        public InvalidInputException createNameQuestion(String predicate, String possibleMeaning) {
             return CsvReader.this.createError(
-                    "%s='%s' %s".formatted(name, InvalidInputException.truncateValue(getOptionalText()), predicate));
+                    header.record.lineNumber(),
+                    "the column '%s' %s. Pass --mapping with %s if so, and otherwise with %s"
+                            .formatted(
+                                    InvalidInputException.truncateValue(name),
+                                    predicate,
+                                    ColumnMapping.formatColumn(name, possibleMeaning),
+                                    ColumnMapping.formatColumn(name, ColumnMapping.IGNORE)));
+        }
+
+        /** Creates an error with the mapping that replaces the current value by {@code answer}. */
+        public InvalidInputException createValueQuestion(String predicate, String answer, String suffix) {
+            var value = new TextNode(Ascii.truncate(row.getCell(index), 500, "..."));
+            return createError("%s. Pass --mapping with {values: {%s: {%s: %s}}}%s"
+                    .formatted(predicate, new TextNode(name), value, answer, suffix));
+        }
+
+        private <T> T parseCached(Map<String, T> cache, Function<String, T> parse) {
+            if (cache.size() >= MAX_CACHE_SIZE) {
+                cache.clear();
+            }
+            try {
+                return cache.computeIfAbsent(getText(), parse);
+            } catch (IllegalArgumentException e) {
+                throw createError(String.valueOf(e.getMessage()));
+            }
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.client.csv;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.gridshed.client.format.InvalidInputException;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -25,6 +27,7 @@ public enum DateFormat {
     }
 
     /** Parses {@code MM/DD/YYYY} or {@code DD/MM/YYYY}, in any letter case. */
+    @JsonCreator
     public static DateFormat parseFormat(String text) {
         return Arrays.stream(values())
                 .filter(format -> format.pattern.equalsIgnoreCase(text))
@@ -56,6 +59,7 @@ public enum DateFormat {
         return DATE.matcher(text).replaceFirst(date -> (date.group(3).length() == 2 ? "20" : "") + isoReplacement);
     }
 
+    @JsonValue
     @Override
     public String toString() {
         return pattern;

@@ -1,15 +1,17 @@
 package io.gridshed.client.csv;
 
 import com.google.common.util.concurrent.Futures;
-import io.gridshed.client.csv.CsvBlockSplitter.Block;
+import io.gridshed.client.csv.CsvRecords.CsvRecord;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses blocks of a CSV file's rows on several threads, and hands the results to the calling thread in the file's order. Each
@@ -29,6 +31,9 @@ public final class ParallelCsvParser<T> {
     private final Deque<Future<ParsedBlock<T>>> pending = new ArrayDeque<>();
     private String decimalMarks;
 
+    /** Thrown after the earlier rows are consumed, so that a defect in those is reported first. */
+    private @Nullable InvalidInputException defect;
+
     /** Parses one block. It returns a defect as part of its result, and has no side effect, since it may run twice. */
     @FunctionalInterface
     public interface BlockParser<T> {
@@ -41,7 +46,7 @@ public final class ParallelCsvParser<T> {
         void acceptBlock(T block) throws IOException;
     }
 
-    private record ParsedBlock<T>(Block block, String initialMarks, T result, String finalMarks) {}
+    private record ParsedBlock<T>(List<CsvRecord> block, String initialMarks, T result, String finalMarks) {}
 
     private ParallelCsvParser(CsvReader file, BlockParser<T> parser, BlockConsumer<T> consumer) {
         this.file = file;
@@ -58,39 +63,47 @@ public final class ParallelCsvParser<T> {
 
     static <T> void parseBlocks(CsvReader file, int blockChars, BlockParser<T> parser, BlockConsumer<T> consumer)
             throws IOException {
-        new ParallelCsvParser<>(file, parser, consumer).parseFile(file.splitRows(blockChars));
+        new ParallelCsvParser<>(file, parser, consumer).parseFile(blockChars);
     }
 
-    private void parseFile(CsvBlockSplitter splitter) throws IOException {
+    private void parseFile(int blockChars) throws IOException {
         // The first block settles most decimal marks, and a small file starts no thread.
-        Optional<Block> first = splitter.readBlock();
-        if (first.isPresent()) {
-            consumeBlock(parseBlock(first.get(), decimalMarks));
-        }
+        consumeBlock(parseBlock(readBlock(blockChars), decimalMarks));
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_THREAD_COUNT);
         try (ExecutorService executor = Executors.newFixedThreadPool(
                 threadCount, Thread.ofPlatform().name("csv-parser-", 0).factory())) {
-            for (Optional<Block> next = readBlock(splitter); next.isPresent(); next = readBlock(splitter)) {
-                Block block = next.get();
+            for (List<CsvRecord> next = readBlock(blockChars); !next.isEmpty(); next = readBlock(blockChars)) {
+                List<CsvRecord> block = next;
                 String marks = decimalMarks;
                 pending.addLast(executor.submit(() -> parseBlock(block, marks)));
                 consumeBlocks(2 * threadCount);
             }
             consumeBlocks(0);
         }
-    }
-
-    private Optional<Block> readBlock(CsvBlockSplitter splitter) throws IOException {
-        try {
-            return splitter.readBlock();
-        } catch (InvalidInputException e) {
-            // A defect in an earlier row is reported first.
-            consumeBlocks(0);
-            throw e;
+        if (defect != null) {
+            throw defect;
         }
     }
 
-    private ParsedBlock<T> parseBlock(Block block, String marks) throws IOException {
+    private List<CsvRecord> readBlock(int blockChars) throws IOException {
+        List<CsvRecord> block = new ArrayList<>();
+        try {
+            for (int charCount = 0;
+                    charCount < blockChars && defect == null;
+                    charCount += block.getLast().charCount()) {
+                CsvRecord row = file.getRows().readRow();
+                if (row == null) {
+                    break;
+                }
+                block.add(row);
+            }
+        } catch (InvalidInputException e) {
+            defect = e;
+        }
+        return block;
+    }
+
+    private ParsedBlock<T> parseBlock(List<CsvRecord> block, String marks) throws IOException {
         try (CsvReader rows = file.openBlock(block, marks)) {
             return new ParsedBlock<>(block, marks, parser.parseRows(rows), rows.getDecimalMarks());
         }

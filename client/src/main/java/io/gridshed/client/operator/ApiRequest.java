@@ -73,19 +73,13 @@ public record ApiRequest(
         }
     }
 
-    /** Uploads {@code file}, with an attempt timeout that allows for a large one. */
+    /** Uploads {@code file}, with an attempt timeout that allows for a large one, to one node at a time. */
     public ApiRequest withFile(String fileMediaType, Path file) {
         if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
             throw new InvalidInputException(file + ": the file does not exist or is not readable");
         }
         return new ApiRequest(
-                method,
-                target,
-                fileMediaType,
-                MoreFiles.asByteSource(file),
-                idempotencyKey,
-                UPLOAD_TIMEOUT,
-                hedgeDelay);
+                method, target, fileMediaType, MoreFiles.asByteSource(file), idempotencyKey, UPLOAD_TIMEOUT, null);
     }
 
     boolean isUpload() {

@@ -64,7 +64,11 @@ public record AuditEntry(
                 record.getSite(),
                 record.getPrincipal(),
                 record.getAction(),
-                redactRequestId(record.getRequestId(), isExemptionAction(record.getAction()), role),
+                redactRequestId(
+                        record.getRequestId(),
+                        isExemptionAction(record.getAction())
+                                || record.getAction().equals("import_exemptions"),
+                        role),
                 isRedacted && !record.getRefusal().isEmpty() ? "Refused" : record.getRefusal(),
                 isRedacted ? "" : record.getDetail(),
                 canReadReasons ? record.getHash() : "",

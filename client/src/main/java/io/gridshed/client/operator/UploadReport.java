@@ -14,7 +14,11 @@ public interface UploadReport {
 
     /** Sends this report at once, as one line of JSON. */
     default void writeLine(OutputStream output) throws IOException {
-        output.write((Mappers.JSON.writeValueAsString(this) + "\n").getBytes(StandardCharsets.UTF_8));
+        writeLine(this, output);
+    }
+
+    static void writeLine(Object report, OutputStream output) throws IOException {
+        output.write((Mappers.JSON.writeValueAsString(report) + "\n").getBytes(StandardCharsets.UTF_8));
         output.flush();
     }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param impossibleCount the rows that do not count, because they are outside their device's meter range
  * @param unownedCount the rows that do not count, because they span a move or follow a removal
  * @param problems the line and cause of up to 20 rows that do not count
+ * @param estimatedCount how many of {@code readingCount} are estimates
+ * @param missingCount the intervals that the file marks as missing, or leaves empty
+ * @param skippedCount the rows that are no active energy, or that the mapping leaves out
  */
 public record ReadingFileReport(
         @Nullable Outcome outcome,
@@ -32,7 +35,13 @@ public record ReadingFileReport(
         long impossibleCount,
         long unownedCount,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> problems,
-        Map<String, Long> readingCountByRegion)
+        Map<String, Long> readingCountByRegion,
+        long estimatedCount,
+        long missingCount,
+        long skippedCount,
+        List<String> ignoredColumns)
         implements UploadReport {
+    public static final String IMPORT_PATH = "/v1/readings";
+    public static final String CORRECTION_PATH = "/v1/reading-corrections";
     public static final int MAX_PROBLEM_COUNT = 20;
 }

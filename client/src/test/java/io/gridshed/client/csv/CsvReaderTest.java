@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,11 +21,11 @@ import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import net.jqwik.api.constraints.StringLength;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
     private static final List<String> COLUMNS = List.of("device_id", "rated_kw");
@@ -80,19 +81,12 @@ class CsvReaderTest {
                 "home_id|reason|until\r\n101|\"|\r\n102|\"|\r\n",
                 "note,home_id\n\"oxygen,A17\nbed 36\",BX204\n",
                 "home_id;note;city\r1f-a0;\"oxygen;Salem\rc2-07;;Salem 2\"\r",
-                "home_id\n\"h1\nh2\"\n"
+                "home_id\n\"h1\nh2\"\n",
+                "home_id\treason\nabc\t\"needs oxygen\ndef\tdialysis\nghi\tbed 36\"\n"
             })
     void refusesAQuotedValueThatContainsRows(String text) {
-        assertThatThrownBy(() -> readHomeIds(text)).hasMessageContainingAll("line 2", "double quote", "home_id");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An identifier without a digit cannot be told from text",
-            withExceptions = AssertionError.class)
-    void refusesAQuotedValueThatContainsRowsWhoseIdentifiersHaveNoDigit() {
-        assertThatThrownBy(() -> readHomeIds("home_id\treason\nabc\t\"needs oxygen\ndef\tdialysis\nghi\tbed 36\"\n"))
-                .hasMessageContaining("double quote");
+        assertThatThrownBy(() -> readHomeIds(text))
+                .hasMessageContainingAll("line 2", "double quote", "--expected-row-count");
     }
 
     @ParameterizedTest
@@ -102,11 +96,19 @@ class CsvReaderTest {
                 "Ann Lee\n12 Elm St, Apt 4\nSpringfield, IL\n62704",
                 "oxygen\n2026-01-05, renewed\n555-1234, daughter"
             })
-    void readsAQuotedValueWithSeparatorsAndLineBreaks(String value) throws IOException {
-        assertThat(readHomeIds("home_id,note\n10042,\"" + value + "\"\n10043,\n"))
-                .containsExactly("10042", "10043");
-        assertThat(readHomeIds("note,home_id\n\"" + value + "\",10042\n,10043\n"))
-                .containsExactly("10042", "10043");
+    void readsAQuotedValueOfSeveralLinesWithTheExpectedRowCount(String value) throws IOException {
+        for (String text : List.of(
+                "home_id,note\n10042,\"" + value + "\"\n10043,\n", "note,home_id\n\"" + value + "\",10042\n,10043\n")) {
+            assertThat(readHomeIds(text, "{}", 2L)).containsExactly("10042", "10043");
+            assertThatThrownBy(() -> readHomeIds(text, "{}", 3L))
+                    .hasMessageContaining("has 2 rows, but expected_row_count=3");
+        }
+    }
+
+    @Test
+    void readsAQuotedValueWhoseLinesCannotBeRows() throws IOException {
+        assertThat(readHomeIds("note,home_id\n\"12 Elm St\nSpringfield, IL\",10042\n"))
+                .containsExactly("10042");
     }
 
     @Test
@@ -132,8 +134,10 @@ class CsvReaderTest {
                 .collect(Collectors.joining());
         String extraValues = ("9" + separator).repeat(names.size());
 
-        assertThat(readRows(extraNames + "device_id" + separator + extraNames + "rated_kw\n" + extraValues + "a"
-                        + separator + extraValues + "1.5"))
+        assertThat(readRows(
+                        extraNames + "device_id" + separator + extraNames + "rated_kw\n" + extraValues + "a" + separator
+                                + extraValues + "1.5",
+                        1L))
                 .containsExactly("a=1.5");
     }
 
@@ -152,8 +156,10 @@ class CsvReaderTest {
                 "Home ID\nReason;Home ID\noxygen;H-0\ndialysis;H-1\n",
                 "Home ID,,\nHome ID,Reason,Expires\nH-0,,\nH-1,,\n"
             })
-    void distinguishesARowThatNamesTheRequiredColumnFromAHeader(String text) throws IOException {
-        assertThat(readHomeIds(text)).containsExactly("H-0", "H-1");
+    void takesTheHeaderLineFromTheMappingIfTwoLinesNameTheRequiredColumn(String text) throws IOException {
+        assertThatThrownBy(() -> readHomeIds(text)).hasMessageContaining("{header_line: 1}");
+        int headerLine = text.lines().skip(1).findFirst().orElseThrow().contains("Reason") ? 2 : 1;
+        assertThat(readHomeIds(text, "header_line: " + headerLine, null)).containsExactly("H-0", "H-1");
     }
 
     @ParameterizedTest
@@ -167,27 +173,31 @@ class CsvReaderTest {
             })
     void refusesAFileWithTwoPossibleHeaders(String text) {
         assertThatThrownBy(() -> readHomeIds(text))
-                .hasMessageStartingWith("f.csv, line 2: the row is another header than that on line 1");
+                .hasMessageStartingWith("f.csv, line 2: the row can be a header, like line 1");
     }
 
     @Test
     void neverTakesATitleThatNamesTheOnlyRequiredColumnForTheHeader() throws IOException {
-        assertThat(readHomeIds("Sorted by:,Home ID,\n,,\n\nHome ID,Reason,Expires\nh1,oxygen,\n"))
-                .containsExactly("h1");
+        assertThatThrownBy(() -> readHomeIds("Sorted by:,Home ID,\n,,\n\nHome ID,Reason,Expires\nh1,oxygen,\n"))
+                .hasMessageContaining("{header_line: 4}");
         assertThatThrownBy(() -> readHomeIds("Sorted by:,Home ID\nPrinted:,today\nHome ID,Reason\nh1,oxygen\n"))
-                .hasMessageStartingWith("f.csv, line 3: the row is another header than that on line 1");
+                .hasMessageStartingWith("f.csv, line 3: the row can be a header, like line 1");
     }
 
     @Test
     void refusesAValueThatIsNotUtf8() {
         byte[] latin1 = "device_id,rated_kw\nZ\u00fcrich,1\n".getBytes(StandardCharsets.ISO_8859_1);
 
-        assertThatThrownBy(() -> readRows(latin1)).hasMessageContaining("line 2: device_id is not valid UTF-8");
+        assertThatThrownBy(() -> readRows(latin1, null)).hasMessageContaining("line 2: device_id is not valid UTF-8");
     }
 
     @Test
     void refusesAnUnboundedLine() {
-        assertThatThrownBy(() -> readRows("x".repeat(3 << 20))).hasMessageContaining("a line is longer than");
+        assertThatThrownBy(() -> readRows("x".repeat(3 << 20))).hasMessageContaining("no header");
+        for (String text : List.of("x", ",", "x,")) {
+            assertThatThrownBy(() -> readRows("device_id,rated_kw\n" + text.repeat(3 << 20)))
+                    .hasMessageContainingAll("line 2", "1048576");
+        }
     }
 
     @Test
@@ -201,7 +211,7 @@ class CsvReaderTest {
         }
 
         assertThat(output.toString(UTF_8)).startsWith("device_id,rated_kw\n'=SUM(A1),-1\n");
-        assertThat(readRows(output.toByteArray())).isEqualTo(Lists.transform(values, value -> value + "=-1.0"));
+        assertThat(readRows(output.toByteArray(), null)).isEqualTo(Lists.transform(values, value -> value + "=-1.0"));
     }
 
     @ParameterizedTest
@@ -243,9 +253,18 @@ class CsvReaderTest {
     }
 
     private static List<String> readHomeIds(String text) throws IOException {
+        return readHomeIds(text, "{}", null);
+    }
+
+    private static List<String> readHomeIds(String text, String mapping, @Nullable Long rowCount) throws IOException {
         List<String> homeIds = new ArrayList<>();
         var input = new ByteArrayInputStream(text.getBytes(UTF_8));
-        try (CsvReader reader = CsvReader.openReader(input, "f.csv", List.of("home_id or device_id"))) {
+        try (CsvReader reader = CsvReader.openReader(
+                input,
+                "f.csv",
+                List.of("home_id or device_id"),
+                Mappers.YAML.readValue(mapping, ColumnMapping.class),
+                rowCount)) {
             while (reader.nextRow()) {
                 homeIds.add(reader.getColumn("home_id").getText());
             }
@@ -254,12 +273,17 @@ class CsvReaderTest {
     }
 
     private static List<String> readRows(String text) throws IOException {
-        return readRows(text.getBytes(UTF_8));
+        return readRows(text.getBytes(UTF_8), null);
     }
 
-    private static List<String> readRows(byte[] bytes) throws IOException {
+    private static List<String> readRows(String text, long rowCount) throws IOException {
+        return readRows(text.getBytes(UTF_8), rowCount);
+    }
+
+    private static List<String> readRows(byte[] bytes, @Nullable Long rowCount) throws IOException {
         List<String> rows = new ArrayList<>();
-        try (CsvReader reader = CsvReader.openReader(new ByteArrayInputStream(bytes), "f.csv", COLUMNS)) {
+        try (CsvReader reader = CsvReader.openReader(
+                new ByteArrayInputStream(bytes), "f.csv", COLUMNS, ColumnMapping.EMPTY, rowCount)) {
             CsvReader.Column deviceId = reader.getColumn("device_id");
             CsvReader.Column ratedKw = reader.getColumn("rated_kw");
             while (reader.nextRow()) {

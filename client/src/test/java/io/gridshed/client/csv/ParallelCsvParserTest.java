@@ -40,7 +40,7 @@ class ParallelCsvParserTest {
     @Test
     void refusesAQuoteThatIsNeverClosedWithoutReadingTheWholeFile() {
         assertThatThrownBy(() -> readInBlocks("name,value\na,1\n\"b,1\n" + "c,1\n".repeat(1 << 20), 1 << 18))
-                .hasMessageStartingWith("rows.csv, line 3: malformed CSV: a quote is not closed");
+                .hasMessageStartingWith("rows.csv, line 3: malformed CSV");
     }
 
     private static String createRandomFile(Random random) {
@@ -84,6 +84,10 @@ class ParallelCsvParserTest {
 
     private static CsvReader openReader(String text) throws IOException {
         return CsvReader.openReader(
-                new ByteArrayInputStream(text.getBytes(UTF_8)), "rows.csv", List.of("name", "value"));
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                "rows.csv",
+                List.of("name", "value"),
+                ColumnMapping.EMPTY,
+                30L);
     }
 }

@@ -3,9 +3,6 @@ package io.gridshed.core.device;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
 import java.text.Normalizer;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +10,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The ways in which people, spreadsheets and data frames change the spelling of an identifier. */
 public final class Spellings {
@@ -22,16 +18,25 @@ public final class Spellings {
     /** Format characters, such as a zero-width space or a soft hyphen, and variation selectors. */
     private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}\\p{InVariation_Selectors}]");
 
-    private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d{1,3}");
+    /** Scientific notation, thousands separators, a zero fraction, or a formula. A hexadecimal identifier such as 12E45 is none. */
+    private static final Pattern REWRITTEN_NUMBER = Pattern.compile(
+            "(?i)[+-]?\\p{Sc}?(\\d+[.,]\\d*e[+-]?\\d+|\\d+e[+-]\\d{1,3}|([1-9]\\d{0,2}([.,'\u2019\\h]\\d{3})+([.,]0+)?|\\d+[.,]0*))|=\".*");
+
+    private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+    private static final CharMatcher NUMBER_CHARACTER = DIGIT.or(CharMatcher.anyOf("'\"=.,"));
 
     /** The significant digits of a number in a spreadsheet. */
-    public static final int SPREADSHEET_DIGIT_COUNT = 15;
+    private static final int SPREADSHEET_DIGIT_COUNT = 15;
 
     private Spellings() {}
 
-    /** Such a number has lost its last digits, so it cannot be compared with the identifier that it was. */
-    public static boolean isInScientificNotation(String id) {
-        return id.indexOf('+') > 0 && SCIENTIFIC_NOTATION.matcher(id).matches();
+    /** Returns whether {@code id} has a notation that a program gives to a number, and so is not the identifier that it was. */
+    public static boolean isRewrittenNumber(String id) {
+        return !Character.isLetter(id.charAt(0)) && REWRITTEN_NUMBER.matcher(id).matches();
+    }
+
+    public static boolean isNumeric(String id) {
+        return NUMBER_CHARACTER.matchesAllOf(id);
     }
 
     /**
@@ -78,24 +83,23 @@ public final class Spellings {
 
     /** Replaces each invisible character by its code point, for a message. */
     public static String escapeInvisible(String id) {
-        return INVISIBLE
-                .matcher(id)
-                .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));
+        return isAscii(id)
+                ? id
+                : INVISIBLE
+                        .matcher(id)
+                        .replaceAll(match -> "<U+%04X>".formatted(match.group().codePointAt(0)));
     }
 
     /** Returns whether {@code id} is an integer with more digits than a spreadsheet keeps. */
     public static boolean isLongInteger(String id) {
         return id.length() > SPREADSHEET_DIGIT_COUNT
-                && CharMatcher.inRange('0', '9').matchesAllOf(id)
+                && DIGIT.matchesAllOf(id)
                 && CharMatcher.is('0').trimLeadingFrom(id).length() > SPREADSHEET_DIGIT_COUNT;
     }
 
-    /** Returns what a spreadsheet can make of a long integer: it replaces the last digits by zeros, with or without rounding. */
-    public static List<String> listRoundedForms(String longInteger) {
-        return Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
-                .map(mode ->
-                        new BigDecimal(longInteger, new MathContext(SPREADSHEET_DIGIT_COUNT, mode)).toPlainString())
-                .toList();
+    /** Returns whether a spreadsheet may have replaced the last digits of {@code longInteger} by zeros. */
+    public static boolean isRounded(String longInteger) {
+        return CharMatcher.is('0').trimFrom(longInteger).length() <= SPREADSHEET_DIGIT_COUNT;
     }
 
     /** ASCII text is in every Unicode normal form, and this test is several times faster than a normalizer. */

@@ -3,7 +3,7 @@ package io.gridshed.simulator.appliance;
 import com.google.common.primitives.Doubles;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.readings.ReadingColumns;
+import io.gridshed.client.readings.ReadingRows;
 import it.unimi.dsi.fastutil.longs.Long2DoubleRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleSortedMap;
 import java.io.IOException;
@@ -47,17 +47,17 @@ public final class LoadTrace {
         var readingsByDevice = new TreeMap<String, Long2DoubleSortedMap>();
         long firstSecond = Long.MAX_VALUE;
         long endSecond = Long.MIN_VALUE;
-        try (var reader = CsvReader.openReader(file, ReadingColumns.NAMES)) {
-            var columns = new ReadingColumns(reader, null, null);
-            while (reader.nextRow()) {
-                if (columns.isMissing()) {
+        try (var reader = CsvReader.openReader(file, ReadingRows.REQUIRED_COLUMNS)) {
+            var rows = new ReadingRows(reader);
+            for (var row = rows.readRow(); row != null; row = rows.readRow()) {
+                if (row.quality() == ReadingRows.Quality.MISSING) {
                     continue;
                 }
-                long startSecond = columns.getStartMillis() / 1000;
-                int intervalSeconds = columns.getIntervalSeconds();
+                long startSecond = row.startMillis() / 1000;
+                int intervalSeconds = row.intervalSeconds();
                 readingsByDevice
-                        .computeIfAbsent(columns.getDeviceId(), _ -> new Long2DoubleRBTreeMap())
-                        .putIfAbsent(startSecond, columns.getWattHours() * 3600.0 / intervalSeconds);
+                        .computeIfAbsent(row.deviceId(), _ -> new Long2DoubleRBTreeMap())
+                        .putIfAbsent(startSecond, row.getWattHours() * 3600.0 / intervalSeconds);
                 firstSecond = Math.min(firstSecond, startSecond);
                 endSecond = Math.max(endSecond, startSecond + intervalSeconds);
             }

@@ -3,7 +3,6 @@ package io.gridshed.simulator.deterministic;
 import com.google.common.collect.Lists;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.readings.ReadingFileReport;
-import io.gridshed.client.readings.ReadingsClient;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.results.PublishedManifest;
@@ -43,7 +42,7 @@ final class ResultRequests extends RequestSource {
         String file = FILE_HEADER + formatRow(key, wattHours);
         operator.sendUntilAnswered(
                 CENTER,
-                ApiCall.createCall("POST", ReadingsClient.CORRECTION_PATH)
+                ApiCall.createCall("POST", ReadingFileReport.CORRECTION_PATH)
                         .withParameter("reason", "dispute")
                         .withBody(file),
                 operator.createRequestId(),
@@ -66,7 +65,7 @@ final class ResultRequests extends RequestSource {
         });
         operator.sendUntilAnswered(
                 CENTER,
-                ApiCall.createCall("POST", ReadingsClient.IMPORT_PATH).withBody(file.toString()),
+                ApiCall.createCall("POST", ReadingFileReport.IMPORT_PATH).withBody(file.toString()),
                 operator.createRequestId(),
                 response -> context.observer()
                         .countCaseIf(

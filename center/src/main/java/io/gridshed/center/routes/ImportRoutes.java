@@ -1,0 +1,62 @@
+package io.gridshed.center.routes;
+
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.FileUpload;
+import io.gridshed.center.service.MappingService;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.ImportReport;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.SavedMapping;
+import io.gridshed.server.http.Route;
+import java.util.List;
+
+/** The routes that import devices and medical lists, and those of saved column mappings. */
+final class ImportRoutes {
+    private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
+    private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
+
+    private ImportRoutes() {}
+
+    static List<Route> createRoutes(CenterServices services) {
+        MappingService mappings = services.mappings();
+        return List.of(
+                FileUpload.defineRoute(
+                                "/v1/devices",
+                                Permission.ADMINISTER,
+                                "Enroll and update devices from a CSV file",
+                                MAX_DEVICE_FILE_BYTES)
+                        .respondWith(
+                                new Route.Content(MediaTypes.JSON_LINES, ImportReport.class),
+                                (request, output) -> services.importer()
+                                        .importDevices(FileUpload.fromRequest(request, mappings), output)),
+                FileUpload.defineRoute(
+                                "/v1/exemption-imports",
+                                Permission.IMPORT_EXEMPTIONS,
+                                "Add one exemption per row of a CSV file",
+                                MAX_EXEMPTION_FILE_BYTES)
+                        .respondWith(
+                                new Route.Content(MediaTypes.JSON_LINES, ExemptionImportReport.class),
+                                (request, output) -> services.exemptionImporter()
+                                        .importExemptions(FileUpload.fromRequest(request, mappings), output)),
+                Route.defineRoute("PUT", "/v1/mappings/{name}", Permission.ADMINISTER, "Save a column mapping")
+                        .acceptJson(ColumnMapping.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> mappings.putMapping(
+                                        Caller.fromRequest(request),
+                                        request.getPathParameter("name"),
+                                        request.readJson(ColumnMapping.class))),
+                Route.defineRoute("DELETE", "/v1/mappings/{name}", Permission.ADMINISTER, "Remove a column mapping")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> mappings.putMapping(
+                                        Caller.fromRequest(request), request.getPathParameter("name"), null)),
+                Route.defineRoute("GET", "/v1/mappings", Permission.READ_DEVICES, "List column mappings")
+                        .respondWithPage(
+                                SavedMapping.class, request -> mappings.listMappings(request.getPageRequest())));
+    }
+}

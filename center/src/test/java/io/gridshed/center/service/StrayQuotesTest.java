@@ -1,0 +1,131 @@
+package io.gridshed.center.service;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.results.ResultVersionChains;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/** Puts one or two double quotes at any positions of medical lists. No home is enrolled, so the registry cannot reveal an error. */
+class StrayQuotesTest {
+    private static final List<String> ID_FORMATS = List.of("H-%d", "40%d", "h-n00%d-b", "%dA", "Elm %d");
+    private static final List<String> NOTES =
+            List.of("", "oxygen", "14", "Elm St", "\"Doe, J; R|S\tT\"", "\"Flat 2\n14, High St\"", "\"a \"\"b\"\"\"");
+    private static final Instant END = Instant.parse("2091-01-01T00:00:00Z");
+    private static final DeviceDirectory DIRECTORY = new CenterState(new ResultVersionChains()).getDirectory();
+
+    private record MedicalList(String text, long rowCount, Set<String> ids) {}
+
+    @Property(seed = "1", tries = 150)
+    void refusesTheFileOrProtectsEveryListedHome(@ForAll long seed) throws IOException {
+        var random = new Random(seed);
+        MedicalList list = createList(random);
+        assertThat(listProtectedIds(list.text, list.rowCount)).as(list.text).isEqualTo(list.ids);
+        for (int position = 0; position <= list.text.length(); position++) {
+            var text = new StringBuilder(list.text).insert(position, '"');
+            checkFile(text.toString(), list);
+            // Two quotes form a value only at the edges of cells, so every such pair is tried, and a sample of the
+            // others.
+            for (int second = position + 1; second <= text.length(); second++) {
+                if ((isAtEdge(text, position - 1) && isAtEdge(text, second)) || random.nextInt(100) == 0) {
+                    checkFile(new StringBuilder(text).insert(second, '"').toString(), list);
+                }
+            }
+        }
+    }
+
+    private static boolean isAtEdge(CharSequence text, int index) {
+        return index < 0 || index == text.length() || ",;|\t\r\n\"".indexOf(text.charAt(index)) >= 0;
+    }
+
+    private static void checkFile(String text, MedicalList list) throws IOException {
+        for (Long expectedRowCount : Arrays.asList(null, list.rowCount)) {
+            try {
+                assertThat(listProtectedIds(text, expectedRowCount))
+                        .as("expectedRowCount=%s, text=%n%s%noriginal=%n%s", expectedRowCount, text, list.text)
+                        .containsAll(list.ids);
+                Statistics.collect("accepted");
+            } catch (InvalidInputException _) {
+                Statistics.collect("refused");
+            }
+        }
+    }
+
+    private static MedicalList createList(Random random) {
+        List<String> columns = new ArrayList<>(List.of("home_id"));
+        Stream.of("device_id", "reason", "until", "Name", "Certified", "Account")
+                .filter(_ -> random.nextInt(5) < 2)
+                .forEach(columns::add);
+        Collections.shuffle(columns, random);
+        String separator = chooseElement(List.of(",", ";", "\t", "|"), random);
+        String lineBreak = chooseElement(List.of("\n", "\r\n", "\r"), random);
+        var text = new StringBuilder(random.nextInt(4) == 0 ? "Medical list" + lineBreak : "")
+                .append(String.join(separator, columns));
+        Set<String> ids = new HashSet<>();
+        int rowCount = 1 + random.nextInt(4);
+        for (int row = 0; row < rowCount; row++) {
+            List<String> cells = new ArrayList<>();
+            for (String column : columns) {
+                String id = random.nextInt(5) == 0
+                        ? "x".repeat(row + 1)
+                        : chooseElement(ID_FORMATS, random).formatted(row);
+                cells.add(
+                        switch (column) {
+                            case "home_id", "device_id", "Account" -> id;
+                            case "until" -> chooseElement(List.of("", "2090-12-31"), random);
+                            case "Certified" -> "2020-01-01";
+                            default -> chooseElement(NOTES, random);
+                        });
+                if (column.endsWith("_id")) {
+                    ids.add(column + "=" + id);
+                }
+            }
+            text.append(lineBreak).append(String.join(separator, cells));
+        }
+        return new MedicalList(text + (random.nextBoolean() ? lineBreak : ""), rowCount, ids);
+    }
+
+    private static String chooseElement(List<String> elements, Random random) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private static Set<String> listProtectedIds(String text, @Nullable Long expectedRowCount) throws IOException {
+        Set<String> ids = new HashSet<>();
+        try (var reader = CsvReader.openReader(
+                new ByteArrayInputStream(text.getBytes(UTF_8)),
+                "list.csv",
+                ExemptionFileParser.REQUIRED_COLUMNS,
+                ColumnMapping.EMPTY,
+                expectedRowCount)) {
+            for (var row :
+                    new ExemptionFileParser(reader, List.of(ZoneOffset.UTC)).parseRows(DIRECTORY, Stream.empty())) {
+                if (!requireNonNullElse(row.request().until(), END).isBefore(END)) {
+                    row.request().homeIds().forEach(id -> ids.add("home_id=" + id));
+                    row.request().deviceIds().forEach(id -> ids.add("device_id=" + id));
+                }
+            }
+        }
+        return ids;
+    }
+}

@@ -1,0 +1,98 @@
+package io.gridshed.client.csv;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The one use of the CSV library: turns text into records of trimmed cells. Not thread-safe. */
+final class CsvRecords {
+    static final int MAX_RECORD_CHARS = 1 << 20;
+    static final Pattern LINE_BREAK = Pattern.compile("\r\n|[\r\n]");
+
+    private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
+    private static final CsvFactory FACTORY = CsvFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(MAX_RECORD_CHARS)
+                    .build())
+            .enable(CsvParser.Feature.TRIM_SPACES)
+            .build();
+
+    private final CsvParser parser;
+    private final char separator;
+    private final long precedingLineCount;
+    private long nextLineNumber;
+
+    /**
+     * @param lines the record's lines without their quotes if it has several, and otherwise none
+     * @param firstSeparatorIndex the first cell that has the separator in its quotes, or -1
+     * @param isUnterminated whether the text ends here without a line break
+     */
+    record CsvRecord(
+            long lineNumber,
+            List<String> cells,
+            List<String> lines,
+            int charCount,
+            int firstSeparatorIndex,
+            boolean isUnterminated) {
+        String getCell(int index) {
+            return index < cells.size() ? cells.get(index) : "";
+        }
+
+        boolean hasValueFrom(int index) {
+            return index < cells.size() && !Iterables.all(cells.subList(index, cells.size()), String::isEmpty);
+        }
+    }
+
+    CsvRecords(Reader text, char separator, long firstLineNumber) throws IOException {
+        this.separator = separator;
+        precedingLineCount = firstLineNumber - 1;
+        nextLineNumber = firstLineNumber;
+        parser = FACTORY.createParser(text);
+        parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+    }
+
+    long getNextLineNumber() {
+        return nextLineNumber;
+    }
+
+    /** Returns null at the end of the text, and throws {@link JsonProcessingException} for a malformed record. */
+    @Nullable
+    CsvRecord readRecord() throws IOException {
+        if (parser.nextToken() != JsonToken.START_ARRAY) {
+            return null;
+        }
+        List<String> cells = new ArrayList<>();
+        int charCount = 0;
+        boolean hasLineBreak = false;
+        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            String cell = parser.getText();
+            cells.add(cell);
+            hasLineBreak |= cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+            charCount += cell.length() + 1;
+            if (charCount > MAX_RECORD_CHARS) {
+                throw new JsonParseException("the row is longer than " + MAX_RECORD_CHARS + " characters");
+            }
+        }
+        List<String> lines =
+                hasLineBreak ? List.of(LINE_BREAK.split(Joiner.on(separator).join(cells), -1)) : List.of();
+        int firstSeparatorIndex = Iterables.indexOf(cells, cell -> cell.indexOf(separator) >= 0);
+        cells.replaceAll(PADDING::trimFrom);
+        long lineNumber = nextLineNumber;
+        nextLineNumber += Math.max(1, lines.size());
+        boolean isUnterminated = precedingLineCount + parser.currentLocation().getLineNr() < nextLineNumber;
+        return new CsvRecord(lineNumber, cells, lines, charCount, firstSeparatorIndex, isUnterminated);
+    }
+}

@@ -1,0 +1,187 @@
+package io.gridshed.client.readings;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import io.gridshed.client.csv.ColumnMapping;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.CsvReader.Column;
+import io.gridshed.client.csv.Timestamps;
+import io.gridshed.client.csv.Unit;
+import io.gridshed.protocol.message.Limits;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a readings file as the net active energy of each interval, by its rows' quality, unit, direction and multiplier. */
+public final class ReadingRows {
+    public static final List<String> REQUIRED_COLUMNS =
+            List.of("device_id", "interval_start", "interval_seconds", "energy_wh or energy_kwh or energy");
+
+    private static final int MAX_INTERVAL_SECONDS = 86_400;
+
+    private final CsvReader reader;
+    private final Column deviceId;
+    private final Column start;
+    private final Column length;
+    private final Column wattHours;
+    private final Column kilowattHours;
+    private final Column energy;
+    private final Column export;
+    private final Column unit;
+    private final Column multiplier;
+    private final Column direction;
+    private final List<Column> qualities;
+    private final @Nullable ZoneId timeZone;
+    private final ClockChangeResolver clockChanges;
+    private final ChannelMerger channels;
+    private long skippedCount;
+
+    /** From best to worst. */
+    public enum Quality {
+        ACTUAL,
+        ESTIMATED,
+        MISSING
+    }
+
+    /** @param milliwattHours negative for export, and 0 if the reading is missing */
+    public record Row(
+            long lineNumber,
+            String deviceId,
+            long startMillis,
+            int intervalSeconds,
+            long milliwattHours,
+            Quality quality) {
+        /** Rounds half to even. */
+        public int getWattHours() {
+            return (int) Math.rint(milliwattHours / 1e3);
+        }
+    }
+
+    /** @param reader opened with {@link #REQUIRED_COLUMNS}, and before its first row */
+    public ReadingRows(CsvReader reader) {
+        this.reader = reader;
+        deviceId = reader.getColumn("device_id");
+        start = reader.getColumn("interval_start");
+        length = reader.getColumn("interval_seconds");
+        wattHours = reader.getColumn("energy_wh");
+        kilowattHours = reader.getColumn("energy_kwh");
+        energy = reader.getColumn("energy");
+        export = reader.getColumn("export_kwh");
+        unit = reader.getColumn("unit");
+        multiplier = reader.getColumn("multiplier");
+        direction = reader.getColumn("direction");
+        qualities = reader.listColumns("quality");
+        reader.checkSimilarNames();
+        timeZone = reader.getMapping().timeZone();
+        clockChanges = new ClockChangeResolver(requireNonNullElse(timeZone, ZoneOffset.UTC));
+        channels = new ChannelMerger(reader);
+    }
+
+    /** Returns the next interval, or null at the end of the file. */
+    public @Nullable Row readRow() throws IOException {
+        while (!channels.hasRow() && reader.nextRow()) {
+            String flow = direction.isPresent() ? direction.getCode() : "net";
+            List<String> codes = Lists.transform(qualities, Column::getCode);
+            if (unit.getCode().equals(ColumnMapping.SKIP)
+                    || flow.equals(ColumnMapping.SKIP)
+                    || codes.contains(ColumnMapping.SKIP)) {
+                skippedCount++;
+                continue;
+            }
+            Column value = wattHours.isEmpty() ? (kilowattHours.isEmpty() ? energy : kilowattHours) : wattHours;
+            boolean isMissing =
+                    value.isEmpty() || codes.contains("missing") || (export.isPresent() && export.isEmpty());
+            // An export in local time can have empty rows for the hour that a spring clock change skips.
+            if (isMissing
+                    && (start.isEmpty()
+                            || length.isEmpty()
+                            || start.getOccurrences().isEmpty())) {
+                skippedCount++;
+                continue;
+            }
+            int seconds = parseIntervalSeconds();
+            var row = new Row(
+                    reader.getLineNumber(),
+                    deviceId.getText(),
+                    resolveStart(flow, seconds).toEpochMilli(),
+                    seconds,
+                    isMissing ? 0 : parseMilliwattHours(value, flow),
+                    isMissing ? Quality.MISSING : codes.contains("estimated") ? Quality.ESTIMATED : Quality.ACTUAL);
+            if (flow.equals("net")) {
+                return row;
+            }
+            channels.addRow(row, flow.equals("received"));
+        }
+        return channels.pollRow();
+    }
+
+    /** Returns how many rows so far were no interval of active energy, or were skipped by the mapping. */
+    public long getSkippedCount() {
+        return skippedCount;
+    }
+
+    private int parseIntervalSeconds() {
+        double seconds = length.getQuantity(Unit.SECONDS);
+        if (seconds < 1 || seconds > MAX_INTERVAL_SECONDS || seconds != (int) seconds) {
+            throw length.createError("is not an integer in [1, " + MAX_INTERVAL_SECONDS + "]");
+        }
+        return (int) seconds;
+    }
+
+    private long parseMilliwattHours(Column value, String flow) {
+        double factor = multiplier.isPresent() ? multiplier.getDouble() : 1;
+        if (factor <= 0) {
+            throw multiplier.createError("must be above 0");
+        }
+        double amount = value.getQuantity(resolveUnit(value), Unit.WH);
+        double exported = export.isPresent() ? export.getQuantity(resolveUnit(export), Unit.WH) : 0;
+        // Meter systems write received energy with either sign.
+        double net = ((flow.equals("received") ? -Math.abs(amount) : amount) - Math.abs(exported)) * factor;
+        if (Math.abs(net) > 1e9) {
+            throw value.createError("is out of range");
+        }
+        // Rounding to mWh first keeps the binary error of the product from deciding a tie.
+        return Math.round(net * 1000);
+    }
+
+    private Unit resolveUnit(Column value) {
+        Unit declared =
+                value.findUnit().orElse(value.equals(energy) ? null : value.equals(wattHours) ? Unit.WH : Unit.KWH);
+        Unit stated = unit.getCode().equals("default") ? declared : Unit.valueOf(Ascii.toUpperCase(unit.getCode()));
+        if (stated == null) {
+            throw value.createError("has no unit; add a unit column, or pass --mapping with {units: {\"%s\": kwh}}"
+                    .formatted(value.getName()));
+        }
+        if (declared != null && declared != stated) {
+            throw unit.createError("contradicts the unit of the column %s. If it is right, pass --mapping with %s"
+                    .formatted(value.getName(), ColumnMapping.formatColumn(value.getName(), "energy")));
+        }
+        return stated;
+    }
+
+    private Instant resolveStart(String flow, int seconds) {
+        List<Instant> occurrences = start.getOccurrences();
+        if (occurrences.isEmpty()) {
+            throw start.createError(Timestamps.describeClockChange("does not exist", timeZone));
+        }
+        Instant first = occurrences.getFirst();
+        if (first.isBefore(Instant.EPOCH) || first.isAfter(Instant.ofEpochMilli(Limits.MAX_TIME_MILLIS))) {
+            throw start.createError("is out of range");
+        }
+        if (first.get(ChronoField.NANO_OF_SECOND) != 0) {
+            throw start.createError("is not a whole second");
+        }
+        return clockChanges
+                .resolveStart(
+                        direction.isPresent() ? flow + deviceId.getText() : deviceId.getText(), occurrences, seconds)
+                .orElseThrow(() -> start.createError("occurs twice in time zone " + timeZone
+                        + " because of a daylight-saving change, and does not continue the device's previous row;"
+                        + " add a UTC offset"));
+    }
+}

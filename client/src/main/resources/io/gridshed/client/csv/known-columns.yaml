@@ -1,0 +1,87 @@
+# What the columns and values of a user's file mean. docs/files.md has the same table, and KnownColumnsTest compares the two.
+meanings:
+  device_id: {similar_words: [device id]}
+  region: {}
+  device_type: {}
+  rated_kw: {}
+  home_id:
+    similar_names: [home, house, household, premise, premises, service point, service location, site, account, customer]
+    similar_words: [home id]
+  substation: {names: [substation id, substation name], similar_words: [substation]}
+  feeder: {names: [feeder id, feeder name], similar_words: [feeder, circuit]}
+  program: {names: [program name], similar_words: [program, programme]}
+  comfort_min: {similar_words: [comfort min, min comfort, comfort limit, reserve, min temp, temp min, min soc, soc min, min charge, min setpoint, setpoint min]}
+  comfort_max: {similar_words: [comfort max, max comfort, max temp, temp max, max soc, soc max, max setpoint, setpoint max]}
+  metering: {similar_names: [metered, meter type, meter kind, metering type]}
+  refresh_s: {}
+  meter_min_kw: {similar_words: [meter min, export limit]}
+  meter_max_kw: {similar_words: [meter max, import limit]}
+  exempt:
+    is_flag: true
+    names: [medical, medical baseline, medical need, medical exemption, medical equipment, mbl, life support,
+      life sustaining equipment, lse, critical care, critical load, critical customer, oxygen, dialysis, ventilator, vulnerable,
+      protected, do not curtail]
+    values:
+      "yes": [y, t, "true", x, "1", "1.0"]
+      "no": [n, f, "false", "0", "0.0", "", "null", \N, na, n/a, nan, none, "-", not enrolled]
+  inactive:
+    is_flag: true
+    names: [unenrolled, disenrolled, not enrolled, ineligible, suspended, terminated, withdrawn, cancelled, canceled, closed,
+      disabled, removed, deleted, opt out, opted out, excluded, moved out, vacant, deceased]
+    values:
+      "yes": [y, t, "true", x, "1", "1.0"]
+      "no": [n, f, "false", "0", "0.0", "", "null", \N, na, n/a, nan, none, "-"]
+  active:
+    is_flag: true
+    names: [enrolled, enrollment, eligible, participating, enabled, opt in, opted in, status, account status, customer status,
+      device status, program status, participation status]
+    values:
+      "yes": [y, t, "true", x, "1", "1.0", active, enrolled, eligible, enabled, installed, open, ok, online, offline]
+      "no": [n, f, "false", "0", "0.0", inactive, unenrolled, disenrolled, not enrolled, ineligible, suspended, terminated,
+        withdrawn, cancelled, canceled, closed, disabled, removed, opted out, moved out, vacant, deceased]
+  reason: {names: [condition, equipment, medical condition, medical equipment]}
+  until:
+    names: [end, end date, expires, expires at, expires on, expiry, expiry date, expiration, expiration date, valid until, valid to]
+  interval_start: {}
+  interval_seconds: {}
+  energy_wh: {names: [wh]}
+  energy_kwh: {names: [kwh]}
+  energy: {}
+  export_kwh: {similar_words: [export, exported, received, generation]}
+  unit:
+    names: [units, uom, unit of measure]
+    similar_words: [unit, units, uom, measurement type]
+    values:
+      wh: []
+      kwh: []
+      mwh: []
+      default: [""]
+      skip: [varh, kvarh, mvarh, vah, kvah, mvah, v]
+  multiplier:
+    names: [meter multiplier, billing multiplier]
+    similar_words: [multiplier, mult, scale, scaling, scalar, ratio, constant]
+  direction:
+    names: [channel, flow, flow direction, energy direction]
+    similar_words: [direction, channel, flow, register]
+    values:
+      delivered: [del, import, consumption, forward]
+      received: [rec, export, reverse, surplus generation]
+      net: []
+  quality:
+    names: [quality code, quality flag, data quality, reading quality, read quality, status, read status, reading status, read type]
+    similar_words: [quality, status, flag, flags, estimate, estimated, estimation, actual, missing, valid, validation, vee, reading type]
+    values:
+      actual: [a, valid, good, ok, measured, verified, ""]
+      estimated: [e, est, estimate, substituted, interpolated]
+      missing: [invalid, bad, no data]
+
+protective_terms: [life support, life sustain, life saving, medical baseline, medical need, medical equipment, medical exempt,
+  medical priority, oxygen, dialysis, ventilator, cpap, bipap, respirator, nebulizer, electricity dependent,
+  electrically dependent, curtail]
+ambiguous_words: [medical, medically, med, mbl, critical care, special needs, vulnerable, exempt, exempted, exemption, inactive,
+  unenrolled, disenrolled, deenrolled, not enrolled, ineligible, not eligible, deactivated, suspended, terminated, withdrawn,
+  cancelled, canceled, opt out, opted out, move out, moved out, vacant, deceased]
+ambiguous_name_words: [lse, psr, dme, critical, essential, sensitive, protected, priority load, priority customer, priority service,
+  do not, exclude, excluded, active, enrolled, eligible, eligibility, participant, participating, opt in, opted in, consent]
+unrelated_words: [address, street, city, paperless, autopay, budget billing, rebate, tax, do not call, email, sms, mail, marketing,
+  newsletter, firmware, active power, critical peak, work order, relay, fault]
