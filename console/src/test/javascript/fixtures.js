@@ -51,6 +51,7 @@ export function createRegion(region, overrides) {
     opted_out_count: 0,
     unconfirmed_release_count: 0,
     unobserved_count: 0,
+    rebound: [],
     rounds: createRounds(1, 12),
     ...overrides,
   };
@@ -89,6 +90,7 @@ export function createLiveEvent(overrides, state = "active") {
     confirmed_count: 200,
     pending_regions: [],
     unreachable_regions: [],
+    unmeasured_regions: [],
     age_ms: 0,
     regions: [createRegion("north"), createRegion("south")],
     ...overrides,

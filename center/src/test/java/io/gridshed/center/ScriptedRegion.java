@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
@@ -132,8 +133,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
             observer.onError(Status.RESOURCE_EXHAUSTED.asRuntimeException());
             return;
         }
-        var quote = CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).setSustainedCapacityWatts(capacityWatts);
-
+        var quote = CapacityQuote.newBuilder().setCapacityWatts(capacityWatts).setPlan(createPlan());
         sendResponse(observer, quote::build);
     }
 
@@ -210,6 +210,8 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                 () -> RegionEventStatus.newBuilder()
                         .setAppliedIndex(appliedIndex.get())
                         .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
+                        .setPlan(createPlan())
+                        .setCurrentMeasurement(measurement)
                         .setLastRound(RoundStatus.newBuilder()
                                 .setMeasurement(measurement.toBuilder().setCapacityWatts(capacityWatts)))
                         .build());
@@ -237,5 +239,14 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
         } else {
             observer.onError(Status.UNAVAILABLE.asException());
         }
+    }
+
+    private EventPlan createPlan() {
+        return EventPlan.newBuilder()
+                .setSustainedCapacityWatts(capacityWatts)
+                .setExpectedCapacityWatts(capacityWatts)
+                .addDurationMillis(1)
+                .addShedWatts(0)
+                .build();
     }
 }

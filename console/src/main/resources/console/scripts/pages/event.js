@@ -2,7 +2,7 @@
 
 import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
-import { formatNumber, formatQuantity } from "../core/format.js";
+import { formatDuration, formatNumber, formatQuantity } from "../core/format.js";
 import {
   renderBadge,
   renderButton,
@@ -14,6 +14,7 @@ import {
 import { renderEventPanel } from "../views/event-panel.js";
 import { renderEventState } from "../views/event-table.js";
 import { renderExportButton } from "../views/export-button.js";
+import { renderPlanChart, renderReboundChart } from "../views/plan-chart.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 /** @import { LiveEvent } from "../model/monitor.js" */
@@ -47,6 +48,7 @@ export function createEventPage(context, parameters) {
         renderPageHeader(`Event ${eventId}`, event && `Revision ${event.revision} · Priority ${event.priority}`),
         renderResource(resource, (liveEvent) => [
           renderEventPanel(context, resource),
+          renderOutlook(context, liveEvent.status),
           renderPanel("Regions", renderRegions(context, liveEvent.status)),
           renderPanel(
             showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
@@ -57,6 +59,21 @@ export function createEventPage(context, parameters) {
       ];
     },
   };
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.EventStatus} status
+ */
+function renderOutlook(context, { event, plan, regions }) {
+  const timeZone = context.getEventTimeZone(event);
+  if (plan) {
+    const summary = `${formatQuantity(plan.capacity_mw, event.target_mw)} MW can be held to the end · computed ${formatDuration(plan.age_ms)} ago`;
+    return renderPanel(["Plan", html.small(summary)], renderPlanChart(plan, timeZone));
+  }
+  return (
+    regions.some(({ rebound }) => rebound.length > 0) && renderPanel("Rebound", renderReboundChart(regions, timeZone))
+  );
 }
 
 /**

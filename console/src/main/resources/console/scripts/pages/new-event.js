@@ -24,6 +24,7 @@ import {
   TEXT_INPUT,
   TIME_INPUT,
 } from "../views/forms.js";
+import { renderPlanChart } from "../views/plan-chart.js";
 
 /** @import { Context, Page } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
@@ -235,6 +236,7 @@ function renderPreview(context, preview, request) {
   return [
     renderPreviewSummary(context, preview, request),
     preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
+    preview.plan && renderPlanChart(preview.plan, context.timeZone),
     renderTable("Shares", preview.regions, [
       ["Region", (quote) => html.strong(quote.region)],
       ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],

@@ -80,7 +80,7 @@ function renderVerdictTable(context) {
     [
       "Measured",
       (row) =>
-        `${formatQuantity(row.unreachable_regions.length > 0 ? undefined : row.measured_mw, row.event.target_mw)} MW`,
+        `${formatQuantity(row.unmeasured_regions.length > 0 ? undefined : row.measured_mw, row.event.target_mw)} MW`,
       "number",
     ],
     ["Target", ({ event }) => formatTarget(event.target_mw), "number"],

@@ -27,6 +27,7 @@ import { renderEventChart } from "./event-chart.js";
 const ALARM_DESCRIPTIONS = {
   command_limit:
     "commanded load is at its limit, so devices do not respond or meters are wrong. Check the load at the substations before you amend the limit",
+  unsustainable: "the target will not hold to the end. Lower it to the sustainable capacity, or shorten the event",
   off_target: "the measured shed stays over 10% from the target",
   shed_unknown: "too few devices report to measure the shed, so none is added",
   no_reported_load: "a group of thermostats reports almost no load, and is not selected from",
@@ -67,6 +68,7 @@ export function renderEventPanel(context, resource) {
               event.state === "cancelled" ? "Planned end" : "End",
               timeZone.formatTime(event.end, nowMillis) + remainingTime,
             ],
+            ...renderSustainableUntil(status, timeZone, nowMillis),
             ["Hard end", timeZone.formatTime(event.hard_end, nowMillis) + pendingNote],
           ]),
         ),
@@ -90,6 +92,18 @@ function renderRampIn(event, timeZone, nowMillis) {
   return event.ramp_in_s > 0 ? [["Ramp-in from", timeZone.formatTime(getRampInStartMillis(event), nowMillis)]] : [];
 }
 
+/**
+ * @param {Api.EventStatus} status
+ * @param {TimeZone} timeZone
+ * @param {number} nowMillis
+ * @returns {[string, string][]}
+ */
+function renderSustainableUntil({ event, sustainable_until: until }, timeZone, nowMillis) {
+  return isDispatching(event.state)
+    ? [["Sustainable until", until ? timeZone.formatTime(until, nowMillis) : "Unknown"]]
+    : [];
+}
+
 /** @param {Api.EventStatus} status */
 function renderAlarms({ alarms, regions }) {
   return html.div(
@@ -106,7 +120,10 @@ function renderAlarms({ alarms, regions }) {
  */
 function renderMeasurement(context, status) {
   const targetMw = status.event.target_mw;
-  const label = status.unreachable_regions.length > 0 ? "Measured, partial" : "Measured";
+  const isPartial =
+    status.unreachable_regions.length > 0 || (status.measured_mw !== undefined && status.unmeasured_regions.length > 0);
+  const label = isPartial ? "Measured, partial" : "Measured";
+  const { measurement_age_ms: ageMillis, silent_fraction: silentFraction = 0 } = status;
   return renderFigures([
     [
       label,
@@ -114,6 +131,8 @@ function renderMeasurement(context, status) {
       [
         status.measured_mw !== undefined && `± ${formatQuantity(sumMarginsMw(status.regions), targetMw)} (95%)`,
         Boolean(status.estimated_mw) && html.p(`of which ${formatQuantity(status.estimated_mw, targetMw)} estimated`),
+        ageMillis !== undefined && html.p(`${formatDuration(ageMillis)} ago`),
+        silentFraction > 0 && html.p(`${formatPercent(silentFraction, 1)} silent`),
       ],
     ],
     [

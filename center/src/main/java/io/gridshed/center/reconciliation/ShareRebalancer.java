@@ -76,7 +76,7 @@ final class ShareRebalancer {
         Map<String, RegionShares.RegionLoad> loads = new TreeMap<>();
         event.getSharesMap().forEach((region, share) -> {
             RegionEventStatus status = statuses.getOrDefault(region, RegionEventStatus.getDefaultInstance());
-            boolean isAdjustable = status.hasLastRound()
+            boolean isAdjustable = status.hasPlan()
                     && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING
                     && !EventTable.isUndelivered(share)
                     && !EventTable.isClosed(share)
@@ -84,11 +84,8 @@ final class ShareRebalancer {
             RoundMeasurement measurement = status.getLastRound().getMeasurement();
             loads.put(
                     region,
-                    new RegionShares.RegionLoad(
-                            share.getWatts(),
-                            measurement.getCapacityWatts(),
-                            measurement.getPausedWatts(),
-                            isAdjustable));
+                    RegionShares.RegionLoad.fromRound(
+                            share.getWatts(), status.getSpec(), measurement, status.getPlan(), isAdjustable));
         });
         return RegionShares.rebalanceShares(loads)
                 .map(shares -> RebalanceShares.newBuilder()

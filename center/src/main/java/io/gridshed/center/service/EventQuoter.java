@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
@@ -14,6 +13,7 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.center.CenterState;
@@ -35,6 +35,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.StepViews;
 import io.grpc.Status;
@@ -157,7 +158,7 @@ public final class EventQuoter {
         }
         return Optional.of(CreateEvent.newBuilder()
                 .setEvent(addQuotes(draft, quotes))
-                .putAllCapacityWatts(Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts))
+                .putAllCapacityWatts(RegionShares.computeShareWeights(draft.getTargetWatts(), quotes.byRegion()))
                 .addAllUnreachableRegions(quotes.unreachableRegions())
                 .setRequiresEveryRegion(hasLabels(draft.getScope())));
     }
@@ -180,7 +181,7 @@ public final class EventQuoter {
                 });
         EventSpec spec = EventTable.createSpec(draft, Share.getDefaultInstance());
         RegionLinks.Answers<CapacityQuote> quotes = links.readRegions(scope.regions(), link -> link.fetchQuote(spec));
-        Map<String, Double> capacities = Maps.transformValues(quotes.byRegion(), CapacityQuote::getCapacityWatts);
+        Map<String, Double> capacities = RegionShares.computeShareWeights(draft.getTargetWatts(), quotes.byRegion());
         Map<String, Long> shares =
                 capacities.isEmpty() ? Map.of() : RegionShares.splitTarget(draft.getTargetWatts(), capacities);
         List<EventPreview.Region> regions = new ArrayList<>();
@@ -189,8 +190,9 @@ public final class EventQuoter {
                         regions.add(describeQuote(region, draft.getScope(), quote, shares.getOrDefault(region, 0L))));
         EventRecord quoted = addQuotes(draft, quotes);
         double sustainedWatts = quotes.byRegion().values().stream()
-                .mapToDouble(CapacityQuote::getSustainedCapacityWatts)
+                .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
                 .sum();
+        Plan plan = fetchPlan(spec, shares);
         return new EventPreview(
                 RegionViews.toMegawatts(draft.getTargetWatts()),
                 Instant.ofEpochMilli(draft.getStartMillis()),
@@ -201,6 +203,8 @@ public final class EventQuoter {
                 RegionViews.toMegawatts(sustainedWatts),
                 findCapacityCaveat(quoted, regions),
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
+                plan == null ? null : plan.sustainableUntil(),
+                plan,
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
@@ -209,6 +213,23 @@ public final class EventQuoter {
                                 findStartWarning(findRequestedStart(request)).stream(),
                                 EventGuards.findWarnings(quoted, getGuardLimits()).stream())
                         .toList());
+    }
+
+    /** Asks each region again, because its plan depends on its share. Returns null unless all answer. */
+    private @Nullable Plan fetchPlan(EventSpec spec, Map<String, Long> shares) {
+        List<Plan> plans = links
+                .readRegions(
+                        shares.keySet(),
+                        link -> link.fetchQuote(spec.toBuilder()
+                                .setTargetWatts(shares.getOrDefault(link.getRegion(), 0L))
+                                .build()))
+                .byRegion()
+                .values()
+                .stream()
+                .map(quote ->
+                        PlanViews.describePlan(quote.getPlan(), quote.getPlan().getTimeMillis()))
+                .toList();
+        return plans.isEmpty() || plans.size() < shares.size() ? null : PlanViews.sumPlans(plans);
     }
 
     /** Makes {@code operation} a refusal, and returns true, if {@code start} is in the past and is not confirmed. */
@@ -371,7 +392,7 @@ public final class EventQuoter {
                 quote.getHourlyCapacityWattsList().stream()
                         .map(RegionViews::toMegawatts)
                         .toList(),
-                quote.getUnmeasuredFraction(),
+                quote.getPlan().getUnmeasuredFraction(),
                 quote.getCandidateCount(),
                 deviceCount,
                 homeSizes.getSizes(region, scope).estimateHomes(quote.getCandidateCount(), deviceCount));

@@ -6,20 +6,24 @@ import io.gridshed.client.operator.EventAlarm;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.core.plan.PlanSolver;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.StepViews;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -72,11 +76,32 @@ final class EventViews {
             long nowMillis) {
         EventSummary summary = summarizeEvent(event, nowMillis);
         boolean isRunning = summary.state() == EventState.ACTIVE || summary.state() == EventState.SCHEDULED;
+        List<RegionEventStatus> measured =
+                regions.stream().filter(region -> region.measuredMw() != null).toList();
+        double shortfallMw =
+                isRunning ? computeShortfallMw(event, RegionViews.toWatts(summary.targetMw()), regions) : 0;
+        Plan plan = isRunning
+                ? sumPlans(event, regions, shortfallMw > (1 - PlanSolver.SUSTAINABLE_FRACTION) * summary.targetMw())
+                : null;
         return new EventStatus(
                 summary,
                 sumMegawatts(regions, RegionEventStatus::measuredMw),
+                event.getSharesMap().keySet().stream()
+                        .filter(name -> regions.stream()
+                                .noneMatch(region -> region.region().equals(name)
+                                        && (region.measuredMw() != null || region.selectedCount() == 0)))
+                        .sorted()
+                        .toList(),
+                measured.stream()
+                        .flatMap(region -> Stream.ofNullable(region.measurementAgeMs()))
+                        .max(Long::compare)
+                        .map(regionAgeMillis -> regionAgeMillis + ageMillis)
+                        .orElse(null),
+                measured.isEmpty() ? null : computeSilentFraction(event, measured),
                 sumMegawatts(regions, RegionEventStatus::estimatedMw),
-                isRunning ? computeShortfallMw(event, regions) : 0,
+                shortfallMw,
+                plan == null ? null : plan.sustainableUntil(),
+                plan,
                 CommandedLoad.resolveLimitPercent(event.getCommandLimitPercent()),
                 regions.stream()
                         .flatMap(region -> region.alarms().stream())
@@ -96,7 +121,8 @@ final class EventViews {
      * A region without a measurement counts with its share. A region that cancelled locally counts with nothing, and
      * the others do not take over its share. Nor do they take over what a limit on commanded load withholds.
      */
-    private static double computeShortfallMw(EventRecord event, List<RegionEventStatus> regions) {
+    private static double computeShortfallMw(EventRecord event, long stepWatts, List<RegionEventStatus> regions) {
+        double stepFraction = (double) stepWatts / Math.max(1, event.getTargetWatts());
         Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(regions, RegionEventStatus::region);
         double openShareWatts = 0;
         double capacityWatts = 0;
@@ -109,11 +135,49 @@ final class EventViews {
                 capacityWatts += deliverableWatts;
             } else if (!EventTable.isClosed(share) && (status == null || !status.isCancelledLocally())) {
                 Double capacityMw = status == null ? null : status.capacityMw();
-                openShareWatts += share.getWatts();
-                capacityWatts += capacityMw == null ? share.getWatts() : RegionViews.toWatts(capacityMw);
+                openShareWatts += stepFraction * share.getWatts();
+                capacityWatts += capacityMw == null ? stepFraction * share.getWatts() : RegionViews.toWatts(capacityMw);
             }
         }
-        return RegionViews.toMegawatts(Math.max(0, event.getTargetWatts() - Math.min(openShareWatts, capacityWatts)));
+        return RegionViews.toMegawatts(Math.max(0, stepWatts - Math.min(openShareWatts, capacityWatts)));
+    }
+
+    /** Returns null unless every region that still runs the event has a plan. */
+    private static @Nullable Plan sumPlans(
+            EventRecord event, List<RegionEventStatus> regions, boolean hasPresentShortfall) {
+        Set<String> openRegions = Maps.filterValues(event.getSharesMap(), share -> !EventTable.isClosed(share))
+                .keySet();
+        List<Plan> plans = regions.stream()
+                .filter(region -> openRegions.contains(region.region()))
+                .flatMap(region -> Stream.ofNullable(region.plan()))
+                .toList();
+        if (plans.isEmpty() || plans.size() < openRegions.size()) {
+            return null;
+        }
+        Plan sum = PlanViews.sumPlans(plans);
+        // No region's plan covers the share of a region that cancelled locally.
+        return hasPresentShortfall
+                ? new Plan(
+                        sum.ageMs(),
+                        sum.capacityMw(),
+                        sum.intervals().getFirst().start(),
+                        /* hasShortfall= */ true,
+                        sum.unmeasuredFraction(),
+                        sum.intervals())
+                : sum;
+    }
+
+    private static double computeSilentFraction(EventRecord event, List<RegionEventStatus> measured) {
+        Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(measured, RegionEventStatus::region);
+        double silentWatts = 0;
+        long totalWatts = 0;
+        for (Map.Entry<String, Share> entry : event.getSharesMap().entrySet()) {
+            RegionEventStatus status = statuses.get(entry.getKey());
+            Double fraction = status == null ? null : status.silentFraction();
+            silentWatts += (fraction == null ? 1 : fraction) * entry.getValue().getWatts();
+            totalWatts += entry.getValue().getWatts();
+        }
+        return silentWatts / Math.max(1, totalWatts);
     }
 
     /** Includes an event whose devices are still returning over the ramp of any cancel, or whose cancel is pending. */

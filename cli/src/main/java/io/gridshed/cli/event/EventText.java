@@ -1,11 +1,14 @@
 package io.gridshed.cli.event;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.EventAlarm;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.core.format.EnumNames;
@@ -31,6 +34,8 @@ final class EventText {
                 .addField("Capacity (MW)", preview.capacityMw())
                 .addField("UNCERTAIN", preview.capacityCaveat())
                 .addField("SHORTFALL (MW)", preview.shortfallMw() > 0 ? preview.shortfallMw() : null)
+                .addField("Sustainable until", preview.sustainableUntil())
+                .addField("Peak rebound (MW)", findPeakReboundMw(preview.plan()))
                 .addField("Devices needed", preview.deviceCount())
                 .addField("Priority", preview.priority())
                 .addField("Ramp-in from", findRampInStart(preview.start(), preview.rampInS()))
@@ -61,14 +66,25 @@ final class EventText {
     static void printStatus(EventStatus status, PrintWriter out, LocalTimes times) {
         EventSummary event = status.event();
         Double estimatedMw = status.estimatedMw();
+        Long ageMs = status.measurementAgeMs();
+        Double silentFraction = status.silentFraction();
+        Plan plan = status.plan();
         TextTable.ofFields()
                 .addField("Event", event.eventId() + ", revision " + event.revision())
                 .addField("Name", event.name())
                 .addField("State", event.state())
                 .addField("Target (MW)", event.targetMw())
-                .addField("Measured (MW)", status.measuredMw())
+                .addField("Measured (MW)", requireNonNullElse(status.measuredMw(), "unknown"))
+                .addField("  PARTIAL, without", status.measuredMw() == null ? null : status.unmeasuredRegions())
+                .addField("  age (s)", ageMs == null ? null : ageMs / 1000)
+                .addField(
+                        "  silent share (%)",
+                        silentFraction == null || silentFraction == 0 ? null : Math.round(100 * silentFraction))
                 .addField("  of which estimated", estimatedMw == null || estimatedMw == 0 ? null : estimatedMw)
                 .addField("SHORTFALL (MW)", status.shortfallMw() > 0 ? status.shortfallMw() : null)
+                .addField("Sustainable until", status.sustainableUntil())
+                .addField("Sustainable (MW)", plan == null ? null : plan.capacityMw())
+                .addField("Peak rebound (MW)", findPeakReboundMw(plan))
                 .addField("Ramp-in from", findRampInStart(event.start(), event.rampInS()))
                 .addField("Start", event.start())
                 .addField("End", event.end())
@@ -143,6 +159,14 @@ final class EventText {
             }
         }
         table.printTable(out, times);
+    }
+
+    private static @Nullable Double findPeakReboundMw(@Nullable Plan plan) {
+        return plan == null
+                ? null
+                : plan.intervals().stream()
+                        .mapToDouble(interval -> -interval.shedMw())
+                        .reduce(0, Math::max);
     }
 
     private static @Nullable Instant findRampInStart(Instant start, long rampInS) {

@@ -37,8 +37,24 @@ class EventTextTest {
                 List.of(),
                 List.of(),
                 null);
-        var status =
-                new EventStatus(event, null, null, 0, 150, List.of(), 0, 0, List.of(), List.of("south"), 0, List.of());
+        var status = new EventStatus(
+                event,
+                null,
+                List.of(),
+                null,
+                null,
+                null,
+                0,
+                null,
+                null,
+                150,
+                List.of(),
+                0,
+                0,
+                List.of(),
+                List.of("south"),
+                0,
+                List.of());
         var times = new LocalTimes(() -> new Session(
                 TokenAuthority.INITIAL_ADMINISTRATOR, List.of(), "center-1", "center", time, List.of(), List.of()));
         var output = new StringWriter();

@@ -10,6 +10,9 @@ public enum EventAlarm {
     COMMAND_LIMIT(
             DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT,
             "commanded load is at its limit, so devices do not respond or meters are wrong. Check the load at the substations before you raise the limit"),
+    UNSUSTAINABLE(
+            DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE,
+            "the target will not hold to the end. Lower it to the sustainable capacity, or shorten the event"),
     OFF_TARGET(DispatchAlarm.DISPATCH_ALARM_OFF_TARGET, "the measured shed stays over 10% from the target"),
     SHED_UNKNOWN(
             DispatchAlarm.DISPATCH_ALARM_SHED_UNKNOWN, "too few devices report to measure the shed, so none is added"),

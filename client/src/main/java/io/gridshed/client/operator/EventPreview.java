@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param rampInS seconds before the start over which the shed rises to the target
  * @param capacityMw what the reachable regions can hold for the whole event
  * @param capacityCaveat present if earlier events have not measured enough of the forecast to rely on it
+ * @param sustainableUntil until when at least 95% of the target holds; absent if {@code plan} is
+ * @param plan absent if a region stopped answering during the preview
  * @param deviceCount the devices needed at the start
  * @param homeCount an estimate of the homes of those devices
  * @param warnings reasons for which creating the event needs {@code confirm}
@@ -25,6 +27,8 @@ public record EventPreview(
         double capacityMw,
         @Nullable String capacityCaveat,
         double shortfallMw,
+        @Nullable Instant sustainableUntil,
+        @Nullable Plan plan,
         long deviceCount,
         long homeCount,
         List<Region> regions,

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * One region's live state of an event.
  *
  * @param isCancelledLocally whether an operator cancelled it at the region's own API
- * @param measuredMw the shed against the control group; absent while it is unknown
+ * @param measuredMw the shed against the control group, negative during a rebound; absent while it is unknown or out of date
  * @param marginMw the half-width of the 95% confidence interval of {@code measuredMw}
  * @param unobservedMw the part of {@code marginMw} for shed that the meters do not show. It is a bias, and adds up over regions.
+ * @param measurementAgeMs the time since {@code measuredMw} was measured
+ * @param silentFraction the share of the expected shed that belongs to silent devices, which {@code measuredMw} omits
  * @param capacityMw the most that the region could deliver now
  * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
  * @param settlingMw the expected further change of {@code measuredMw} from commands that were already sent
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param optedOutCount selected devices that have since opted out
  * @param unconfirmedReleaseCount released devices that have yet to confirm the release
  * @param unobservedCount assigned devices and unconfirmed releases whose state is unknown, because both nodes that observe them are down
+ * @param plan absent unless the event runs and its shed is known
+ * @param rebound the measurements since the last round
  */
 public record RegionEventStatus(
         String region,
@@ -36,6 +40,8 @@ public record RegionEventStatus(
         @Nullable Double measuredMw,
         @Nullable Double marginMw,
         @Nullable Double unobservedMw,
+        @Nullable Long measurementAgeMs,
+        @Nullable Double silentFraction,
         @Nullable Double capacityMw,
         @Nullable Double estimatedMw,
         @Nullable Double settlingMw,
@@ -51,4 +57,6 @@ public record RegionEventStatus(
         long optedOutCount,
         long unconfirmedReleaseCount,
         long unobservedCount,
+        @Nullable Plan plan,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<ReboundMeasurement> rebound,
         List<RoundStatus> rounds) {}

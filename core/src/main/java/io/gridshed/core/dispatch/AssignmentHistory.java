@@ -6,7 +6,6 @@ import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.AssignmentCause;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -71,29 +70,8 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
 
     /** Returns when the first selected devices began, or will begin. */
     long getInitialBeginMillis() {
-        return getEffectiveMillis(getInitialChange());
-    }
-
-    AssignmentChange getInitialChange() {
-        return Iterables.find(event.changes(), change -> !change.addedDevices().isEmpty());
-    }
-
-    /**
-     * Returns the indexed devices whose response later previews use: those selected first, unless the system itself
-     * released them. Residents who opted out and devices that reached their duration limit stay in, since they are part of
-     * what an event delivers.
-     */
-    RoaringBitmap findInitialCohort() {
-        RoaringBitmap cohort = RoaringBitmap.and(
-                getInitialChange().addedDevices(), index.getStrata().getCandidates());
-        for (AssignmentChange change : event.changes()) {
-            if (change.cause() != AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT) {
-                cohort.andNot(Bitmaps.filterBitmap(
-                        RoaringBitmap.and(cohort, change.releasedDevices()),
-                        deviceIndex -> !index.isRotationDue(deviceIndex, change.timeMillis())));
-            }
-        }
-        return cohort;
+        return getEffectiveMillis(
+                Iterables.find(event.changes(), change -> !change.addedDevices().isEmpty()));
     }
 
     /** Returns the log index at which the target last fell, or 0. An amend overrides the minimum on time. */

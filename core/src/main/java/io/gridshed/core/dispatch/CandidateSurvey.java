@@ -26,8 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param design has no order key yet
  */
-record CandidateSurvey(
-        EventDesign design, Strata strata, Holdout holdout, DurationLimits durationLimits, CandidateScan scan) {
+record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, CandidateScan scan) {
     /** A class is split only if both parts have this many members, which keeps control groups large. */
     private static final int MINIMUM_SPLIT_COUNT = 1000;
 
@@ -51,11 +50,7 @@ record CandidateSurvey(
         Strata strata = Strata.fromDesign(design);
         Holdout holdout = HoldoutDraw.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
         return new CandidateSurvey(
-                design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(),
-                strata,
-                holdout,
-                new DurationLimits(state, strata),
-                scan);
+                design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(), strata, holdout, scan);
     }
 
     /** Counts devices in cells of (class, usage level, size level). A stratum is a union of cells of one class. */

@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 
@@ -16,6 +17,9 @@ public final class CommandedLoad {
 
     /** The share of a decrease that still counts as target for one preview interval, to offset its rebound. */
     private static final double REBOUND_ALLOWANCE_FRACTION = 0.5;
+
+    /** The same share of the devices that reached their duration limit counts as target, up to this multiple of the target. */
+    private static final double MAXIMUM_ROTATION_ALLOWANCE_RATIO = 1.5;
 
     private final Strata strata;
     private final List<StratumResponse> responses;
@@ -64,6 +68,21 @@ public final class CommandedLoad {
                 * (targetWatts + REBOUND_ALLOWANCE_FRACTION * decreaseWatts);
     }
 
+    /**
+     * Returns {@code limitWatts} with the allowance for the rebound of devices that reached their duration limit. A round's own
+     * releases earn none, since they could fund additions without bound.
+     *
+     * @param rotatedWatts the load of those devices
+     */
+    static double addRotationAllowance(EventSpec spec, double limitWatts, double targetWatts, double rotatedWatts) {
+        return limitWatts
+                + resolveLimitPercent(spec.getCommandLimitPercent())
+                        / 100.0
+                        * Math.min(
+                                REBOUND_ALLOWANCE_FRACTION * rotatedWatts,
+                                MAXIMUM_ROTATION_ALLOWANCE_RATIO * targetWatts);
+    }
+
     double getAssignedWatts() {
         return assignedWatts;
     }
@@ -75,7 +94,22 @@ public final class CommandedLoad {
     /** Returns the commanded load of a device that has been assigned for {@code periodIndex} whole periods. */
     double getDeviceWatts(int stratumIndex, int periodIndex) {
         DeviceType type = strata.getDeviceType(stratumIndex);
-        return responses.get(stratumIndex).nominalWatts() * ResponseCurves.getDefaultRatio(type, periodIndex);
+        return responses.get(stratumIndex).nominalWatts()
+                * getNominalRatio(type, (double) periodIndex / ApplianceTimes.PERIODS_PER_HOUR);
+    }
+
+    /** The ratios are constants and not part of the {@link FleetModel}, because no measurement may lift the limit. */
+    static double getNominalRatio(DeviceType type, double hours) {
+        return switch (type) {
+            case THERMOSTAT ->
+                1
+                        - 0.25 * Math.clamp(hours, 0, 1)
+                        - 0.55 * Math.clamp(hours - 1, 0, 1)
+                        - 0.1 * Math.clamp(hours - 2, 0, 1);
+            case WATER_HEATER -> 0.3 + 0.3 * Math.clamp(hours, 0, 1);
+            case BATTERY -> Math.clamp(2 - hours, 0, 1);
+            case EV_CHARGER -> 1;
+        };
     }
 
     /** Returns the commanded load that {@code allocation} adds. */

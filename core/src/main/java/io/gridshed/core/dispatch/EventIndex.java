@@ -217,6 +217,11 @@ final class EventIndex {
         return (nowMillis - design.getSurveyMillis()) / 1000 >= rotationSeconds[getSlot(deviceIndex)];
     }
 
+    /** Returns when that is first so, which is decades ahead if it never is. */
+    long getRotationMillis(int deviceIndex) {
+        return design.getSurveyMillis() + 1000L * rotationSeconds[getSlot(deviceIndex)];
+    }
+
     /** Returns when a selected device reaches its duration limit, which is decades ahead if it has none. */
     long getLimitEndMillis(int deviceIndex) {
         return design.getSurveyMillis() + 1000L * limitSeconds[getSlot(deviceIndex)];

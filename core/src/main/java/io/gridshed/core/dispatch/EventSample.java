@@ -18,8 +18,6 @@ record EventSample(List<StratumSample> strata, boolean hasDeadMeters) {
     /** Delivery is stalled if this share of the devices with a late command has reported since it. */
     private static final double STALLED_REPORTING_FRACTION = 0.05;
 
-    private static final double MINIMUM_INITIAL_COHORT_FRACTION = 0.8;
-
     /** @throws IllegalStateException if the partitions do not add up to the event's candidates */
     static EventSample combinePartitions(
             RegionEvent event, Strata strata, List<EventAggregate> partitions, DispatchSettings settings) {
@@ -55,15 +53,6 @@ record EventSample(List<StratumSample> strata, boolean hasDeadMeters) {
                 2 * thermostats.size() > partitions.size()
                         ? ThermostatActivity.hasDeadMeters(thermostats)
                         : wasDetected);
-    }
-
-    /**
-     * Returns whether the initial cohort still stands for the {@code initialCount} devices that were selected first. Once
-     * the system has released many, the residents who opted out would be over-represented.
-     */
-    boolean hasInitialCohort(int initialCount) {
-        return strata.stream().mapToInt(sample -> sample.initialCohortCount).sum()
-                >= MINIMUM_INITIAL_COHORT_FRACTION * initialCount;
     }
 
     /**

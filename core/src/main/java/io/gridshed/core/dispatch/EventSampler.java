@@ -42,15 +42,13 @@ final class EventSampler {
         BitSet assigned = index.toSlots(event.assignedDevices());
         BitSet selected = index.toSlots(event.selectedDevices());
         BitSet excluded = index.toSlots(selectedByOthers);
-        BitSet initialCohort = index.toSlots(history.findInitialCohort());
-        long initialBeginMillis = history.getInitialBeginMillis();
         // One pass in index order reads the observations sequentially. A pass per stratum and arm misses the cache.
         strata.getCandidates().forEach((int deviceIndex) -> {
             int slot = index.getSlot(deviceIndex);
             StratumSampler sampler = samplers.get(index.getStratumIndex(deviceIndex));
             StratumSample sample = sampler.getSample();
             sample.memberCount++;
-            sample.initialCohortCount += initialCohort.get(slot) ? 1 : 0;
+
             if (assigned.get(slot)) {
                 sampler.countAssignedDevice(history.getEffectiveMillis(getLastChange(deviceIndex)));
             } else if (excluded.get(slot)) {
@@ -68,10 +66,6 @@ final class EventSampler {
                 sampler.addReleasedDevice(deviceIndex, getLastChange(deviceIndex));
             } else {
                 sampler.addControlDevice(deviceIndex);
-            }
-            if (initialCohort.get(slot)) {
-                sampler.addInitialCohortDevice(
-                        deviceIndex, initialBeginMillis, index.isRotationDue(deviceIndex, reports.nowMillis()));
             }
         });
         return samplers.stream().map(StratumSampler::getSample).toList();

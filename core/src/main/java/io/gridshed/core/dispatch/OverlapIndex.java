@@ -112,6 +112,9 @@ final class OverlapIndex {
         }
         for (; finished.eventCount < finishedEvents.size(); finished.eventCount++) {
             RegionEvent event = finishedEvents.get(finished.eventCount);
+            if (event.getEventId().equals(eventId)) {
+                continue;
+            }
             for (int i = 0; i < strata.getStratumCount() && !event.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
                 finished.used.or(RoaringBitmap.and(strata.getMembers(i), findUsedDevices(event)));
             }

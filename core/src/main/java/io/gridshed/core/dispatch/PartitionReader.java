@@ -76,7 +76,7 @@ public final class PartitionReader {
                                                 && registry.isOwned(deviceIndex))
                         .getCardinality());
             case FIND_PRESENCE_CHANGES -> {
-                discardStoppedSamplers();
+                discardStoppedSamplers(query.getTimeMillis());
                 answer.setPresenceChanges(presence.findChanges(query.getFindPresenceChanges(), devices, reports));
             }
             case FIND_CONFIRMED ->
@@ -97,11 +97,12 @@ public final class PartitionReader {
     }
 
     /** The presence query calls this, because it is periodic. */
-    private void discardStoppedSamplers() {
+    private void discardStoppedSamplers(long nowMillis) {
         samplersByEventId
                 .keySet()
-                .removeIf(eventId ->
-                        state.findEvent(eventId).filter(RegionEvent::isRunning).isEmpty());
+                .removeIf(eventId -> state.findEvent(eventId)
+                        .filter(event -> event.isRunning() || ReboundMeter.isRebounding(event, nowMillis, settings))
+                        .isEmpty());
     }
 
     /** An uncovered device counts with what this node last heard of it, so it is never falsely confirmed. */

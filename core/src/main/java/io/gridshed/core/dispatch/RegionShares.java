@@ -3,6 +3,11 @@ package io.gridshed.core.dispatch;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -16,20 +21,81 @@ public final class RegionShares {
     /** A region above this fraction of its capacity transfers share to the others, before decay turns it into a shortfall. */
     private static final double MAXIMUM_UTILIZATION = 0.95;
 
+    /** A region's planned utilization may exceed the event's by this ratio. */
+    private static final double PLAN_TOLERANCE_RATIO = 1.05;
+
     private RegionShares() {}
 
     /**
      * One region's part in a running event.
      *
      * @param capacityWatts {@code RoundMeasurement.capacity_watts} of the region's newest round
+     * @param sustainedWatts {@code EventPlan.expected_capacity_watts} of that round
      * @param pausedWatts {@code RoundMeasurement.paused_watts} of that round
      * @param isAdjustable false if the region is cut off, has cancelled locally or has no round yet
      */
-    public record RegionLoad(long shareWatts, double capacityWatts, double pausedWatts, boolean isAdjustable) {
+    public record RegionLoad(
+            long shareWatts, double capacityWatts, double sustainedWatts, double pausedWatts, boolean isAdjustable) {
+        /** Converts the present capacity of a region, whose present step is {@code spec}, to the unit of its share: the peak target. */
+        public static RegionLoad fromRound(
+                long shareWatts, EventSpec spec, RoundMeasurement measurement, EventPlan plan, boolean isAdjustable) {
+
+            double peakRatio = spec.getTargetWatts() == 0
+                    ? 1
+                    : (double) EventSteps.getWholeSpec(spec).getTargetWatts() / spec.getTargetWatts();
+            return new RegionLoad(
+                    shareWatts,
+                    peakRatio * measurement.getCapacityWatts(),
+                    plan.getExpectedCapacityWatts(),
+                    peakRatio * measurement.getPausedWatts(),
+                    isAdjustable);
+        }
+
+        /** Returns the load whose capacity lies at {@code fraction} of the way from the sustained one to the present one. */
+        RegionLoad blendCapacity(double fraction) {
+            double blendedWatts = capacityWatts - (1 - fraction) * Math.max(0, capacityWatts - sustainedWatts);
+            return new RegionLoad(
+                    shareWatts,
+                    blendedWatts,
+                    sustainedWatts,
+                    Math.clamp(sustainedWatts - blendedWatts, 0, pausedWatts),
+                    isAdjustable);
+        }
+
         /** Returns the largest share that leaves a margin. The devices that a lower share releases are part of it. */
         double getLimitWatts() {
             return Math.max(0, Math.min(capacityWatts, MAXIMUM_UTILIZATION * (capacityWatts + pausedWatts)));
         }
+    }
+
+    /** Returns the capacities in proportion to which a new event's target is split. The quote of an overloaded region has no plan. */
+    public static Map<String, Double> computeShareWeights(long targetWatts, Map<String, CapacityQuote> quotes) {
+        Map<String, RegionLoad> loads = Maps.transformValues(
+                quotes,
+                quote -> new RegionLoad(
+                        0,
+                        quote.getCapacityWatts(),
+                        quote.hasPlan() ? quote.getPlan().getSustainedCapacityWatts() : quote.getCapacityWatts(),
+                        0,
+                        true));
+        return Maps.transformValues(blendCapacities(targetWatts, loads), RegionLoad::capacityWatts);
+    }
+
+    /**
+     * Replaces each present capacity by the sustained one. If those are too low for {@code targetWatts}, it moves all toward the
+     * present ones as far as needed, so that an event that cannot last still delivers now.
+     */
+    private static Map<String, RegionLoad> blendCapacities(long targetWatts, Map<String, RegionLoad> loads) {
+        double sustainedWatts = sumCapacityWatts(Maps.transformValues(loads, load -> load.blendCapacity(0)));
+        double fraction = Math.clamp(
+                (targetWatts - sustainedWatts) / Math.max(1, sumCapacityWatts(loads) - sustainedWatts), 0, 1);
+        return Maps.transformValues(loads, load -> load.blendCapacity(fraction));
+    }
+
+    private static double sumCapacityWatts(Map<String, RegionLoad> loads) {
+        return loads.values().stream()
+                .mapToDouble(load -> Math.max(0, load.capacityWatts()))
+                .sum();
     }
 
     /** Splits {@code targetWatts} in proportion to capacity, or evenly if no region has any. */
@@ -59,20 +125,20 @@ public final class RegionShares {
      * @return the new share of every region in {@code loads}, or empty if the present shares should stay
      */
     public static Optional<SortedMap<String, Long>> rebalanceShares(Map<String, RegionLoad> loads) {
-        Map<String, RegionLoad> adjustable = Maps.filterValues(loads, RegionLoad::isAdjustable);
+        Map<String, RegionLoad> present = Maps.filterValues(loads, RegionLoad::isAdjustable);
         long targetWatts =
-                adjustable.values().stream().mapToLong(RegionLoad::shareWatts).sum();
-        double capacityWatts = adjustable.values().stream()
-                .mapToDouble(load -> Math.max(0, load.capacityWatts()))
-                .sum();
+                present.values().stream().mapToLong(RegionLoad::shareWatts).sum();
+        Map<String, RegionLoad> adjustable = blendCapacities(targetWatts, present);
         double thresholdWatts = MINIMUM_TRANSFER_FRACTION * targetWatts;
         // If all regions are already past their capacity, moving share between them delivers nothing more.
         boolean hasHeadroom = adjustable.values().stream().anyMatch(load -> load.capacityWatts() > load.shareWatts());
-        double utilizationLimit = Math.max(MAXIMUM_UTILIZATION, targetWatts / Math.max(1, capacityWatts));
-        double excessWatts = adjustable.values().stream()
-                .mapToDouble(load ->
-                        Math.max(0, load.shareWatts() - utilizationLimit * Math.max(0, load.capacityWatts())))
-                .sum();
+        double utilizationLimit = Math.max(MAXIMUM_UTILIZATION, targetWatts / Math.max(1, sumCapacityWatts(present)));
+        // A transfer releases devices in one region and uses more in another, so the noise of a tight plan must cause
+        // none.
+        double plannedLimit = Math.max(
+                MAXIMUM_UTILIZATION, PLAN_TOLERANCE_RATIO * targetWatts / Math.max(1, sumCapacityWatts(adjustable)));
+        double excessWatts =
+                Math.max(sumExcessWatts(present, utilizationLimit), sumExcessWatts(adjustable, plannedLimit));
         if (!hasHeadroom || excessWatts <= thresholdWatts) {
             return Optional.empty();
         }
@@ -92,5 +158,12 @@ public final class RegionShares {
         splitTarget(movedWatts, Maps.transformValues(adjustable, load -> load.getLimitWatts() - load.shareWatts()))
                 .forEach((region, watts) -> shares.merge(region, watts, Long::sum));
         return movedWatts <= thresholdWatts ? Optional.empty() : Optional.of(shares);
+    }
+
+    private static double sumExcessWatts(Map<String, RegionLoad> loads, double utilizationLimit) {
+        return loads.values().stream()
+                .mapToDouble(load ->
+                        Math.max(0, load.shareWatts() - utilizationLimit * Math.max(0, load.capacityWatts())))
+                .sum();
     }
 }

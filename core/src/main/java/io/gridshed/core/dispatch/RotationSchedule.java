@@ -45,11 +45,7 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
      * @param remainingMillis from the device's begin in this event to its limit; less than {@code limitMillis} if inherited
      */
     long computeRotationMillis(int deviceIndex, long limitEndMillis, long limitMillis, long remainingMillis) {
-        double windowMillis = WINDOW_FRACTION * remainingMillis;
-        if (remainingMillis + roundMillis < limitMillis) {
-            windowMillis = Math.min(
-                    (double) remainingMillis, Math.max(windowMillis, (double) MINIMUM_ROUND_COUNT * roundMillis));
-        }
+        double windowMillis = computeWindowMillis(limitMillis, remainingMillis, roundMillis);
         long hash = HashCommon.murmurHash3(orderKey + deviceIndex);
         long rotationMillis = NO_ROTATION;
         for (EventRevision revision : endRevisions) {
@@ -78,18 +74,34 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
         return rotationMillis;
     }
 
-    /** Returns the share of devices that have left by {@code elapsedMillis}, if all began at the start of {@code spec}. */
-    static double computeRotatedFraction(EventSpec spec, long limitMillis, double elapsedMillis, long roundMillis) {
-        long limitEndMillis = spec.getStartMillis() + limitMillis;
+    /** Returns the share of the devices that began at {@code beginMillis} for which {@link #computeRotationMillis} is after {@code timeMillis}. */
+    static double computeRemainingFraction(
+            EventSpec spec,
+            long beginMillis,
+            long limitEndMillis,
+            long limitMillis,
+            long timeMillis,
+            long roundMillis) {
         long overrunMillis = RegionEvent.computeScheduledHardEndMillis(spec) - limitEndMillis;
-        double affectedFraction = Math.clamp((double) overrunMillis / Math.max(1, spec.getRestoreWindowMillis()), 0, 1);
-        double windowMillis = WINDOW_FRACTION * limitMillis;
-        long deadlineMillis = Math.min(limitMillis, spec.getEndMillis() - spec.getStartMillis());
+        if (overrunMillis <= 0) {
+            return 1;
+        }
+        double affectedFraction = Math.min(1, (double) overrunMillis / Math.max(1, spec.getRestoreWindowMillis()));
+        double windowMillis = computeWindowMillis(limitMillis, limitEndMillis - beginMillis, roundMillis);
         double remainingFraction = Math.max(
-                (limitMillis - elapsedMillis) / windowMillis,
-                (deadlineMillis - elapsedMillis)
-                        / computeFinalWindowMillis(spec, limitEndMillis, windowMillis, roundMillis));
-        return affectedFraction * Math.clamp(1 - remainingFraction, 0, 1);
+                computeLeadProbability(windowMillis, limitEndMillis - timeMillis, roundMillis),
+                computeLeadProbability(
+                        computeFinalWindowMillis(spec, limitEndMillis, windowMillis, roundMillis),
+                        Math.min(limitEndMillis, spec.getEndMillis()) - timeMillis,
+                        roundMillis));
+        return 1 - affectedFraction * (1 - remainingFraction);
+    }
+
+    private static double computeWindowMillis(long limitMillis, long remainingMillis, long roundMillis) {
+        double windowMillis = WINDOW_FRACTION * remainingMillis;
+        return remainingMillis + roundMillis < limitMillis
+                ? Math.min((double) remainingMillis, Math.max(windowMillis, (double) MINIMUM_ROUND_COUNT * roundMillis))
+                : windowMillis;
     }
 
     /** Shortens the window to the time by which the hard end exceeds the limit, which keeps the restore window's rate. */
@@ -100,8 +112,18 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
     }
 
     private long computeLeadMillis(double windowMillis, long hash) {
-        // A device that is due after the last round before its limit would end without a replacement.
-        double minimumMillis = windowMillis < 2 * roundMillis ? 0 : roundMillis;
+        double minimumMillis = getMinimumLeadMillis(windowMillis, roundMillis);
         return (long) (minimumMillis + (hash >>> 11) * 0x1.0p-53 * (windowMillis - minimumMillis));
+    }
+
+    /** Returns the probability that {@link #computeLeadMillis} is below {@code leadMillis}. */
+    private static double computeLeadProbability(double windowMillis, long leadMillis, long roundMillis) {
+        double minimumMillis = getMinimumLeadMillis(windowMillis, roundMillis);
+        return Math.clamp((leadMillis - minimumMillis) / Math.max(1, windowMillis - minimumMillis), 0, 1);
+    }
+
+    /** A device that is due after the last round before its limit would end without a replacement. */
+    private static double getMinimumLeadMillis(double windowMillis, long roundMillis) {
+        return windowMillis < 2 * roundMillis ? 0 : (double) roundMillis;
     }
 }

@@ -57,7 +57,11 @@ final class RoundControl {
                 inputs.getIndex().getStrata(),
                 samples,
                 inputs.responses(),
-                CommandedLoad.computeLimitWatts(event, nowMillis, settings));
+                CommandedLoad.addRotationAllowance(
+                        event.getSpec(),
+                        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
+                        (double) event.getSpec().getTargetWatts(),
+                        inputs.sumRotatedWatts(nowMillis)));
         decision = new RoundDecision(inputs.pools(), inputs.supply(), inputs.responses());
         measurement = RoundMeasurement.newBuilder()
                 .setTimeMillis(nowMillis)
@@ -240,7 +244,7 @@ final class RoundControl {
             long startMillis = previousMillis == 0 ? nowMillis : previousMillis;
             controllerState.setDeviationStartMillis(startMillis);
             if (measurement.hasShedWatts()
-                    && nowMillis - startMillis > ResponseCurves.getResponseTimeoutMillis(settings)) {
+                    && nowMillis - startMillis > ApplianceTimes.getResponseTimeoutMillis(settings)) {
                 measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_OFF_TARGET);
             }
         }

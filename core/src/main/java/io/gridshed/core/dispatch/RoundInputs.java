@@ -1,8 +1,10 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.format.Bitmaps;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -27,6 +29,19 @@ record RoundInputs(
         RoaringBitmap withdrawn,
         boolean hasDeadMeters,
         double hiddenRatio) {
+    /** Returns the nominal load of the selected devices that have reached their duration limit, or are replaced now. */
+    double sumRotatedWatts(long nowMillis) {
+        if (samples.isEmpty()) {
+            return 0;
+        }
+        int[] counts = pools.strata()
+                .countMembers(Bitmaps.filterBitmap(
+                        pools.selected(), deviceIndex -> getIndex().isRotationDue(deviceIndex, nowMillis)));
+        return IntStream.range(0, counts.length)
+                .mapToDouble(i -> counts[i] * responses.get(i).nominalWatts())
+                .sum();
+    }
+
     EventIndex getIndex() {
         return selection.index();
     }

@@ -2,7 +2,6 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
-import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventAggregate;
@@ -30,12 +29,16 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods are thread-safe.
  */
 public final class RoundPlanner {
+    private static final long MODEL_LIFETIME_MILLIS = 30_000;
+
     private final RegionState state;
     private final RegionObservations observations;
     private final DispatchSettings settings;
     private final DeviceSelector selector;
     private final DeferredAdditions deferrals;
     private volatile CapacityQuote standingQuote = CapacityQuote.getDefaultInstance();
+    private volatile @Nullable FleetModel newestModel;
+    private volatile long refreshMillis;
     private @Nullable CandidateSurvey quotedSurvey;
 
     public RoundPlanner(RegionObservations observations, DispatchSettings settings) {
@@ -63,10 +66,14 @@ public final class RoundPlanner {
 
     private CapacityQuote quoteSurvey(
             EventSpec spec, CandidateSurvey survey, Availability availability, long nowMillis) {
-        ResponseCurves curves = createCurves();
-        SupplyCurve supply = DevicePools.createInitialPools(survey.strata(), availability.toFinal())
-                .createSupplyCurve(createPriors(survey.design(), survey.strata(), curves));
-        CapacityQuote.Builder quote = CapacityQuotes.createQuote(spec, survey, supply, curves, settings)
+        FleetModel model = getModel(nowMillis);
+        DevicePools pools = DevicePools.createInitialPools(survey.strata(), availability.toFinal());
+        SupplyCurve supply = pools.createSupplyCurve(
+                StratumResponse.createPriors(survey.design(), survey.strata(), model::getInitialRatio));
+        long leadMillis = RoundSchedule.computeLeadMillis(survey.strata(), model, settings);
+        CapacityQuote.Builder quote = new EventPlanner(
+                        state, model, settings, spec, pools, supply, leadMillis, nowMillis)
+                .createQuote()
                 .setCandidateCount(availability.eligible().getCardinality())
                 .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis));
 
@@ -81,6 +88,8 @@ public final class RoundPlanner {
      */
     @SuppressWarnings("ReferenceEquality") // A survey is immutable, so identity shows that it was not repeated.
     public int refreshSurvey(long nowMillis) {
+        var _ = fitModel();
+        refreshMillis = nowMillis;
         CandidateSurvey survey = selector.refreshSurvey(nowMillis);
         if (survey != quotedSurvey) {
             standingQuote = quoteSurvey(createEmergency(nowMillis).build(), survey, nowMillis);
@@ -154,11 +163,36 @@ public final class RoundPlanner {
                 RoundSchedule.getSelectionMillis(spec) - inputs.learnedState().getLeadMillis() > nowMillis;
         if ((!hasSelection || isPostponed) && added.isEmpty() && RoundSchedule.getSelectionMillis(spec) > nowMillis) {
             // The center moves shares by this capacity, so it must be that of the start too.
-            double capacityWatts = quoteCapacity(spec, nowMillis).getCapacityWatts();
+            CapacityQuote quote = quoteCapacity(spec, nowMillis);
             round.getMeasurementBuilder()
-                    .setCapacityWatts(capacityWatts)
-                    .setShortfallWatts(Math.max(0, spec.getTargetWatts() - capacityWatts));
+                    .setCapacityWatts(quote.getCapacityWatts())
+                    .setShortfallWatts(Math.max(0, spec.getTargetWatts() - quote.getCapacityWatts()));
+            EventPlanner.setPlan(round, quote.getPlan());
+        } else {
+            long leadMillis = inputs.learnedState().getLeadMillis();
+            new EventPlanner(
+                            state,
+                            getModel(nowMillis),
+                            settings,
+                            spec,
+                            inputs.pools(),
+                            inputs.supply(),
+                            leadMillis,
+                            nowMillis)
+                    .addPlan(event, inputs, round);
         }
+        int unshownCount = added.getCardinality()
+                + released.getCardinality()
+                + inputs.samples().stream()
+                        .mapToInt(sample -> sample.pendingAdditionCount + sample.pendingReleaseCount)
+                        .sum();
+        round.getMeasurementBuilder()
+                .setExpiryMillis(Measurements.computeExpiryMillis(
+                        unshownCount,
+                        RoaringBitmap.orCardinality(event.assignedDevices(), added),
+                        beginMillis,
+                        nowMillis,
+                        settings));
         inputs.selection().describeSelection(event, added, round);
         return round.build();
     }
@@ -169,8 +203,9 @@ public final class RoundPlanner {
                 .withoutDevices(deferrals.findReservedDevices(event, nowMillis));
         EventIndex index = selection.index();
         DevicePools pools = DevicePools.createInitialPools(index.getStrata(), selection.availability());
-        ResponseCurves curves = createCurves();
-        List<StratumResponse> priors = createPriors(index.getDesign(), index.getStrata(), curves);
+        FleetModel model = getModel(nowMillis);
+        List<StratumResponse> priors =
+                StratumResponse.createPriors(index.getDesign(), index.getStrata(), model::getInitialRatio);
         SupplyCurve supply = pools.createSupplyCurve(priors);
         return new RoundInputs(
                 selection,
@@ -183,7 +218,7 @@ public final class RoundPlanner {
                 0,
                 ControllerState.newBuilder()
                         .setLeadMillis(Math.max(
-                                RoundSchedule.computeLeadMillis(index, curves, settings),
+                                RoundSchedule.computeLeadMillis(index.getStrata(), model, settings),
                                 RoundSchedule.computeHandoverLeadMillis(
                                         state, spec, selection.availability(), nowMillis)))
                         .build(),
@@ -200,18 +235,11 @@ public final class RoundPlanner {
         var history = new AssignmentHistory(event, index, settings);
         EventSample eventSample = EventSample.combinePartitions(event, index.getStrata(), partitions, settings);
         List<StratumSample> samples = eventSample.strata();
-        boolean hasInitialCohort = eventSample.hasInitialCohort(
-                history.getInitialChange().addedDevices().getCardinality());
         long elapsedMillis = nowMillis - history.getInitialBeginMillis();
         double elapsedHours =
                 (double) Math.max(0, elapsedMillis) / settings.previewInterval().toMillis();
         var settling = new SettlingModel(
-                index,
-                samples,
-                event.controllerState(),
-                type -> createCurves().getInitialRatio(type),
-                elapsedHours,
-                settings);
+                index, samples, event.controllerState(), getModel(nowMillis)::getInitialRatio, elapsedHours, settings);
         List<StratumResponse> responses = settling.getResponses();
         RoaringBitmap overdue = RoaringBitmap.or(
                 samples.stream().map(sample -> sample.overdueDevices).iterator());
@@ -238,12 +266,9 @@ public final class RoundPlanner {
                         .setLeadMillis(
                                 RoundSchedule.updateLeadMillis(state, event, selection.availability(), nowMillis))
                         .addAllSettling(settling.getStates())
-                        .addAllResponseSamples(ResponseCurves.addReports(
-                                event,
-                                samples.subList(
-                                        0, hasInitialCohort ? event.design().getStrataCount() : 0),
-                                elapsedMillis,
-                                settings))
+                        .addAllTraces(new TraceRecorder(
+                                        event, index, samples, event.assignedDevices(), estimate.isPresent(), settings)
+                                .recordTraces(nowMillis))
                         .build(),
                 canReplace && estimate.isPresent() ? overdue : new RoaringBitmap(),
                 eventSample.hasDeadMeters(),
@@ -262,22 +287,15 @@ public final class RoundPlanner {
                 .sum();
     }
 
-    /** Events that were too small to measure a response do not count among the recent ones. */
-    private ResponseCurves createCurves() {
-        return new ResponseCurves(
-                state.getEvents().stream()
-                        .filter(event -> event.controllerState().getResponseSamplesCount() > 0)
-                        .toList(),
-                settings);
+    /** Fits the model only if {@link #refreshSurvey} has not done so recently, so that a request does not wait for a fit. */
+    private FleetModel getModel(long nowMillis) {
+        FleetModel known = newestModel;
+        return known != null && Math.abs(nowMillis - refreshMillis) < MODEL_LIFETIME_MILLIS ? known : fitModel();
     }
 
-    private static List<StratumResponse> createPriors(EventDesign design, Strata strata, ResponseCurves curves) {
-        return IntStream.range(0, design.getStrataCount())
-                .mapToObj(i -> StratumResponse.createResponse(
-                        design.getStrata(i),
-                        strata.getMembers(i).getCardinality(),
-                        design.getStrata(i).getControllableWatts(),
-                        curves.getInitialRatio(strata.getDeviceType(i))))
-                .toList();
+    private FleetModel fitModel() {
+        var model = new FleetModel(state.getEvents(), settings, newestModel);
+        newestModel = model;
+        return model;
     }
 }

@@ -68,12 +68,12 @@ public final class RoundSchedule {
                 : lastRoundMillis + settings.roundInterval().toMillis();
     }
 
-    /** Returns how long the strata of {@code index} take to respond, weighted by their capacity. */
-    static long computeLeadMillis(EventIndex index, ResponseCurves curves, DispatchSettings settings) {
+    /** Returns how long {@code strata} take to respond, weighted by their capacity. */
+    static long computeLeadMillis(Strata strata, FleetModel model, DispatchSettings settings) {
         long runtimeLeadMillis = Math.round(
                 DEFAULT_RUNTIME_LEAD_HOURS * settings.previewInterval().toMillis());
         long leadMillis = 0;
-        while (leadMillis < MAXIMUM_LEAD_MILLIS && !isSettled(index, curves, leadMillis, runtimeLeadMillis)) {
+        while (leadMillis < MAXIMUM_LEAD_MILLIS && !isSettled(strata, model, leadMillis, runtimeLeadMillis)) {
             leadMillis += SettlingCurve.STEP_MILLIS;
         }
         return leadMillis;
@@ -108,20 +108,17 @@ public final class RoundSchedule {
         return isNeeded ? leadMillis : 0;
     }
 
-    private static boolean isSettled(
-            EventIndex index, ResponseCurves curves, long elapsedMillis, long runtimeLeadMillis) {
-        Strata strata = index.getStrata();
+    private static boolean isSettled(Strata strata, FleetModel model, long elapsedMillis, long runtimeLeadMillis) {
+
         double totalWatts = 0;
         double settledWatts = 0;
         for (int i = 0; i < strata.getStratumCount(); i++) {
             DeviceType type = strata.getDeviceType(i);
-            double watts = strata.getMembers(i).getCardinality()
-                    * index.getDesign().getStrata(i).getControllableWatts()
-                    * curves.getInitialRatio(type);
+            double watts = strata.getSurveyedWatts(i) * model.getInitialRatio(type);
             double defaultFraction = strata.isEstimated(i) && elapsedMillis < runtimeLeadMillis ? 0 : 1;
             totalWatts += watts;
             settledWatts += watts
-                    * curves.findSettlingCurve(type)
+                    * model.findSettlingCurve(type)
                             .map(curve -> curve.getSettledFraction(elapsedMillis))
                             .orElse(defaultFraction);
         }

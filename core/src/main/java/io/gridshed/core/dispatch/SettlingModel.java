@@ -9,7 +9,6 @@ import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * One round's prediction of the commands that devices have confirmed, but whose effect they have not fully reported.
@@ -68,12 +67,12 @@ final class SettlingModel {
         strata = index.getStrata();
         this.samples = samples;
         this.eventHours = eventHours;
-        responseTimeoutMillis = ResponseCurves.getResponseTimeoutMillis(settings);
+        responseTimeoutMillis = ApplianceTimes.getResponseTimeoutMillis(settings);
         roundHours = (double) settings.roundInterval().toMillis()
                 / settings.previewInterval().toMillis();
         responses = new StratumResponse[samples.size()];
         for (DeviceType type : DeviceType.ALL) {
-            int[] stratumIndexes = findStrata(type);
+            int[] stratumIndexes = strata.streamStrata(type).toArray();
             if (stratumIndexes.length > 0) {
                 TypeSettling.Builder state = previous.getSettlingList().stream()
                         .filter(stored -> stored.getDeviceType().equals(type.name()))
@@ -114,12 +113,6 @@ final class SettlingModel {
         return commands.stream()
                 .map(type -> type.cohorts().predictPending(type.curve(), horizonSteps))
                 .reduce(Pending.NONE, Pending::addPending);
-    }
-
-    private int[] findStrata(DeviceType type) {
-        return IntStream.range(0, samples.size())
-                .filter(i -> strata.getDeviceType(i) == type)
-                .toArray();
     }
 
     private SettlingSamples predictAdditions(int[] stratumIndexes, SettlingSamples previous, double priorRatio) {

@@ -12,8 +12,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The candidates of an event by stratum, decoded from its design. Thread-safe; the bitmaps must not be modified. */
@@ -101,6 +103,38 @@ public final class Strata {
 
     public DeviceType getDeviceType(int stratumIndex) {
         return DeviceType.valueOf(design.getStrata(stratumIndex).getDeviceType());
+    }
+
+    /** Returns the types that have a stratum. */
+    List<DeviceType> listDeviceTypes() {
+        return DeviceType.ALL.stream()
+                .filter(type -> streamStrata(type).findAny().isPresent())
+                .toList();
+    }
+
+    /** Returns the indexes of the strata of {@code type}. */
+    IntStream streamStrata(DeviceType type) {
+        return IntStream.range(0, members.size()).filter(i -> getDeviceType(i) == type);
+    }
+
+    /** Returns the rated power of {@code getDeviceCount} average members from each stratum of {@code type}. */
+    double sumRatedWatts(DeviceType type, IntUnaryOperator getDeviceCount) {
+        return streamStrata(type)
+                .mapToDouble(
+                        i -> getDeviceCount.applyAsInt(i) * design.getStrata(i).getRatedWatts())
+                .sum();
+    }
+
+    /** Returns the controllable power of all members of a stratum at its survey. */
+    double getSurveyedWatts(int stratumIndex) {
+        return members.get(stratumIndex).getCardinality()
+                * design.getStrata(stratumIndex).getControllableWatts();
+    }
+
+    /** Returns that power for {@code type}, relative to the rated power. */
+    double getSurveyedLoadRatio(DeviceType type) {
+        return streamStrata(type).mapToDouble(this::getSurveyedWatts).sum()
+                / Math.max(1, sumRatedWatts(type, i -> members.get(i).getCardinality()));
     }
 
     private void decodeSurvey(

@@ -1,7 +1,11 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * The expected effect of adding or releasing one device of a stratum, once it has settled.
@@ -42,6 +46,18 @@ record StratumResponse(double additionWatts, double releaseWatts, double nominal
                         && controllableWatts < SUSPENSION_RATED_FRACTION * ratedWatts);
     }
 
+    /** Returns the response of each stratum at its surveyed load. */
+    static List<StratumResponse> createPriors(
+            EventDesign design, Strata strata, ToDoubleFunction<DeviceType> getAdditionRatio) {
+        return IntStream.range(0, design.getStrataCount())
+                .mapToObj(i -> createResponse(
+                        design.getStrata(i),
+                        strata.getMembers(i).getCardinality(),
+                        design.getStrata(i).getControllableWatts(),
+                        getAdditionRatio.applyAsDouble(strata.getDeviceType(i))))
+                .toList();
+    }
+
     StratumResponse withRebound(double reboundWatts) {
         return new StratumResponse(additionWatts, additionWatts + reboundWatts, nominalWatts, isSuspended);
     }
@@ -51,7 +67,7 @@ record StratumResponse(double additionWatts, double releaseWatts, double nominal
         return isSuspended ? 0 : additionWatts;
     }
 
-    private static double getMinimumDutyFraction(DeviceType type) {
+    static double getMinimumDutyFraction(DeviceType type) {
         return switch (type) {
             case THERMOSTAT -> 0.3;
             case BATTERY -> 1;

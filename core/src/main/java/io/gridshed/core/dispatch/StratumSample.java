@@ -21,18 +21,13 @@ final class StratumSample {
 
     final Cohorts settlingReleases = new Cohorts(SettlingCurve.STEP_MILLIS);
 
-    /** All assigned devices, whatever they report, by period of a {@link ResponseCurves} since they began. */
+    /** All assigned devices, whatever they report, by period of {@link ApplianceTimes} since they began. */
     final int[] assignedCountsByPeriod = new int[Cohorts.PERIOD_COUNT];
 
     /** Reports that contradict the desired state. They count as they are, and are not used for imputation. */
     final Moments deviatingPower = new Moments();
 
-    /** Reports of the devices that began with the event, whether they still comply or not. */
-    final Moments initialCohortPower = new Moments();
-
     final Moments reportAgeMillis = new Moments();
-    /** The devices of {@link #initialCohortPower} that are past their program's duration limit. */
-    int rotatedInitialCount;
 
     int treatedCount;
     int reportingTreatedCount;
@@ -55,16 +50,13 @@ final class StratumSample {
     /** The members that were sampled, in an arm or not. */
     int memberCount;
 
-    /** The devices that began with the event and still count as its initial cohort, reporting or not. */
-    int initialCohortCount;
-
     /** The selected devices that the other fields describe, and the uncovered ones, which they omit. */
     int coveredTreatedCount;
 
     int uncoveredTreatedCount;
 
     StratumSample(DispatchSettings settings) {
-        long periodMillis = ResponseCurves.getPeriodMillis(settings);
+        long periodMillis = ApplianceTimes.getPeriodMillis(settings);
         curtailed = new Cohorts(periodMillis);
         released = new Cohorts(periodMillis);
     }
@@ -97,13 +89,11 @@ final class StratumSample {
         controlPower.addSums(other.getControlPower());
         controllablePower.addSums(other.getControllablePower());
         deviatingPower.addSums(other.getDeviatingPower());
-        initialCohortPower.addSums(other.getInitialCohortPower());
         reportAgeMillis.addSums(other.getReportAgeMillis());
         curtailed.addAggregates(other.getCurtailedCohortsList());
         released.addAggregates(other.getReleasedCohortsList());
         settlingAdditions.addAggregates(other.getSettlingAdditionsList());
         settlingReleases.addAggregates(other.getSettlingReleasesList());
-        rotatedInitialCount += other.getRotatedInitialCount();
         treatedCount += other.getTreatedCount();
         reportingTreatedCount += other.getReportingTreatedCount();
         curtailedCount += other.getCurtailedCount();
@@ -113,7 +103,6 @@ final class StratumSample {
         expiringCount += other.getExpiringCount();
         silentCount += other.getSilentCount();
         memberCount += other.getMemberCount();
-        initialCohortCount += other.getInitialCohortCount();
         coveredTreatedCount += other.getCoveredTreatedCount();
         uncoveredTreatedCount += other.getUncoveredTreatedCount();
         overdueDevices.or(Bitmaps.decodeBitmap(other.getOverdueDevices()));
@@ -127,13 +116,11 @@ final class StratumSample {
                 .setControlPower(controlPower.toSums())
                 .setControllablePower(controllablePower.toSums())
                 .setDeviatingPower(deviatingPower.toSums())
-                .setInitialCohortPower(initialCohortPower.toSums())
                 .setReportAgeMillis(reportAgeMillis.toSums())
                 .addAllCurtailedCohorts(curtailed.toAggregates())
                 .addAllReleasedCohorts(released.toAggregates())
                 .addAllSettlingAdditions(settlingAdditions.toAggregates())
                 .addAllSettlingReleases(settlingReleases.toAggregates())
-                .setRotatedInitialCount(rotatedInitialCount)
                 .setTreatedCount(treatedCount)
                 .setReportingTreatedCount(reportingTreatedCount)
                 .setCurtailedCount(curtailedCount)
@@ -143,7 +130,6 @@ final class StratumSample {
                 .setExpiringCount(expiringCount)
                 .setSilentCount(silentCount)
                 .setMemberCount(memberCount)
-                .setInitialCohortCount(initialCohortCount)
                 .setCoveredTreatedCount(coveredTreatedCount)
                 .setUncoveredTreatedCount(uncoveredTreatedCount)
                 .setOverdueDevices(Bitmaps.encodeBitmap(overdueDevices))

@@ -35,7 +35,7 @@ final class StratumSampler {
         this.reports = reports;
         this.leases = leases;
         roundIntervalMillis = settings.roundInterval().toMillis();
-        periodMillis = ResponseCurves.getPeriodMillis(settings);
+        periodMillis = ApplianceTimes.getPeriodMillis(settings);
     }
 
     StratumSample getSample() {
@@ -55,17 +55,6 @@ final class StratumSampler {
             sample.controlPower.addValue(powerWatts);
             sample.controllablePower.addValue(DeviceReports.getControllableWatts(
                     type, reports.registry().getRatedWatts(deviceIndex), powerWatts));
-        }
-    }
-
-    /** Counts the device's report if it is recent and was taken after {@code beginMillis}. */
-    void addInitialCohortDevice(int deviceIndex, long beginMillis, boolean isRotated) {
-        long measurement = reports.getMeasurement(deviceIndex);
-        if (measurement != PowerMeasurement.UNKNOWN
-                && (PowerMeasurement.isCurtailed(measurement)
-                        || PowerMeasurement.getTimeMillis(measurement) > beginMillis + START_TOLERANCE_MILLIS)) {
-            sample.initialCohortPower.addValue(PowerMeasurement.getPowerWatts(measurement));
-            sample.rotatedInitialCount += isRotated ? 1 : 0;
         }
     }
 

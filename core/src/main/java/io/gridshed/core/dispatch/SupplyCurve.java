@@ -4,6 +4,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.SupplyPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The order in which strata are drawn on, as a function from the shed that is needed to the devices that supply it. */
 public final class SupplyCurve {
@@ -121,6 +122,26 @@ public final class SupplyCurve {
             }
         }
         return points;
+    }
+
+    /** Returns the unused devices of each stratum in consecutive segments of the curve. */
+    List<int[]> listUnusedSegments(int segmentsPerTier) {
+        return IntStream.range(0, segmentsPerTier * tierCount)
+                .mapToObj(segment -> {
+                    int[] fromCounts =
+                            allocateAt((double) segment / segmentsPerTier).unusedCounts();
+                    int[] toCounts =
+                            allocateAt((segment + 1.0) / segmentsPerTier).unusedCounts();
+                    return IntStream.range(0, strata.size())
+                            .map(i -> toCounts[i] - fromCounts[i])
+                            .toArray();
+                })
+                .toList();
+    }
+
+    /** Returns the number of those segments that precede the reuse of released devices. */
+    static int getReuseSegmentIndex(int segmentsPerTier) {
+        return segmentsPerTier * Tier.REUSED.ordinal();
     }
 
     double getWatts(Allocation allocation) {

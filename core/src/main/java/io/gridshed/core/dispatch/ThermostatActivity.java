@@ -5,7 +5,6 @@ import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.ThermostatCounts;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -89,8 +88,7 @@ final class ThermostatActivity {
 
     /** Returns a new bitmap. */
     static RoaringBitmap findThermostats(Strata strata) {
-        return RoaringBitmap.or(IntStream.range(0, strata.getStratumCount())
-                .filter(i -> strata.getDeviceType(i) == DeviceType.THERMOSTAT)
+        return RoaringBitmap.or(strata.streamStrata(DeviceType.THERMOSTAT)
                 .mapToObj(strata::getMembers)
                 .iterator());
     }

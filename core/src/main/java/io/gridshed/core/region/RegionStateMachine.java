@@ -457,7 +457,10 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
-            case ROUND -> new RoundApplier(data, context, entry.getRound()).applyRound();
+            case ROUND ->
+                entry.getRound().getIsReboundMeasurement()
+                        ? ReboundApplier.applyMeasurement(data, context, entry.getRound())
+                        : new RoundApplier(data, context, entry.getRound()).applyRound();
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
             case ADVANCE_TIME -> {

@@ -74,6 +74,17 @@ record TrackedEvent(
                         : RoaringBitmap.or(event.selectedDevices(), change.addedDevices())));
     }
 
+    TrackedEvent withControllerState(ControllerState controllerState) {
+        return withEvent(new RegionEvent(
+                event.revisions(),
+                event.rounds(),
+                event.changes(),
+                event.design(),
+                controllerState,
+                event.assignedDevices(),
+                event.selectedDevices()));
+    }
+
     TrackedEvent withRound(EventRound round, EventDesign design, ControllerState controllerState) {
         return withEvent(new RegionEvent(
                 event.revisions(),

@@ -27,9 +27,9 @@ class RegionSharesTest {
     @Test
     void movesShareFromShortRegionButNotFromCutOffRegion() {
         var loads = Map.of(
-                "north", new RegionLoad(1000, 500, 0, true),
-                "south", new RegionLoad(1000, 3500, 0, true),
-                "east", new RegionLoad(700, 0, 0, false));
+                "north", new RegionLoad(1000, 500, 500, 0, true),
+                "south", new RegionLoad(1000, 3500, 3500, 0, true),
+                "east", new RegionLoad(700, 0, 0, 0, false));
 
         assertThat(RegionShares.rebalanceShares(loads))
                 .contains(new TreeMap<>(Map.of("north", 475L, "south", 1525L, "east", 700L)));
@@ -38,12 +38,48 @@ class RegionSharesTest {
     @Test
     void keepsSharesWhileEveryRegionHasHeadroomOrNoneHas() {
         assertThat(RegionShares.rebalanceShares(Map.of(
-                        "north", new RegionLoad(1000, 1100, 0, true), "south", new RegionLoad(1000, 9000, 0, true))))
+                        "north",
+                        new RegionLoad(1000, 1100, 1100, 0, true),
+                        "south",
+                        new RegionLoad(1000, 9000, 9000, 0, true))))
                 .isEmpty();
         assertThat(RegionShares.rebalanceShares(Map.of(
-                        "north", new RegionLoad(1000, 100, 0, true), "south", new RegionLoad(1000, 900, 0, true))))
+                        "north",
+                        new RegionLoad(1000, 100, 100, 0, true),
+                        "south",
+                        new RegionLoad(1000, 900, 900, 0, true))))
                 .isEmpty();
-        assertThat(RegionShares.rebalanceShares(Map.of("north", new RegionLoad(1000, 100, 0, false))))
+        assertThat(RegionShares.rebalanceShares(Map.of("north", new RegionLoad(1000, 100, 100, 0, false))))
+                .isEmpty();
+    }
+
+    @Test
+    void movesShareThatARegionCannotHoldToTheEnd() {
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north",
+                        new RegionLoad(1000, 5000, 600, 0, true),
+                        "south",
+                        new RegionLoad(1000, 5000, 3000, 0, true))))
+                .contains(new TreeMap<>(Map.of("north", 570L, "south", 1430L)));
+    }
+
+    @Test
+    void followsPresentCapacityIfNoRegionLastsToTheEnd() {
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north",
+                        new RegionLoad(1000, 500, 0, 0, true),
+                        "south",
+                        new RegionLoad(1000, 3500, 0, 0, true))))
+                .contains(new TreeMap<>(Map.of("north", 250L, "south", 1750L)));
+    }
+
+    @Test
+    void ignoresTheNoiseOfTightPlans() {
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north",
+                        new RegionLoad(1000, 5000, 970, 0, true),
+                        "south",
+                        new RegionLoad(1000, 5000, 1030, 0, true))))
                 .isEmpty();
     }
 
@@ -51,15 +87,15 @@ class RegionSharesTest {
     void takesShareFromRegionWithoutSpareDevicesOnlyOnce() {
         assertThat(RegionShares.rebalanceShares(Map.of(
                         "north",
-                        new RegionLoad(6000, 6000, 0, true),
+                        new RegionLoad(6000, 6000, 6000, 0, true),
                         "south",
-                        new RegionLoad(15_000, 25_000, 0, true))))
+                        new RegionLoad(15_000, 25_000, 25_000, 0, true))))
                 .contains(new TreeMap<>(Map.of("north", 5700L, "south", 15_300L)));
         assertThat(RegionShares.rebalanceShares(Map.of(
                         "north",
-                        new RegionLoad(5700, 5700, 300, true),
+                        new RegionLoad(5700, 5700, 6000, 300, true),
                         "south",
-                        new RegionLoad(15_300, 25_000, 0, true))))
+                        new RegionLoad(15_300, 25_000, 25_000, 0, true))))
                 .isEmpty();
     }
 }

@@ -426,9 +426,6 @@ class TargetHoldTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A preview omits the rotation in the second half of the event's last 5 minutes",
-            withExceptions = AssertionError.class)
     void holdsThePreviewedCapacityOfAnEventAsLongAsTheDurationLimit() {
         putProgram(Program.newBuilder().setMaxEventDurationMillis(900_000));
         enrollChargers();
@@ -439,9 +436,6 @@ class TargetHoldTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A preview gives a displaced device its whole duration limit, although it inherits the remainder",
-            withExceptions = AssertionError.class)
     void holdsThePreviewedCapacityOfAnEmergencyThatInheritsDurationLimits() {
         putProgram(Program.newBuilder().setMaxEventDurationMillis(1_800_000));
         enrollChargers();
@@ -506,7 +500,8 @@ class TargetHoldTest {
 
     /** Runs {@code spec} at 90% of its previewed capacity, of which 85% must be curtailed in every round. */
     private void assertPreviewHolds(EventSpec.Builder spec) {
-        long targetCount = (long) (0.9 * region.quoteCapacity(spec).getSustainedCapacityWatts() / RATED_WATTS);
+        long targetCount =
+                (long) (0.9 * region.quoteCapacity(spec).getPlan().getSustainedCapacityWatts() / RATED_WATTS);
         region.dispatchEvent(spec.setTargetWatts(targetCount * RATED_WATTS));
         int roundCount = (int) ((spec.getEndMillis() - region.nowMillis)
                 / DispatchSettings.DEFAULT.roundInterval().toMillis());
@@ -517,9 +512,17 @@ class TargetHoldTest {
     /** Returns this region's new share of E1 beside one other region. The arguments are device counts. */
     private long rebalanceShare(long shareCount, long otherShareCount, double otherCapacityCount) {
         var load = new RegionShares.RegionLoad(
-                shareCount * RATED_WATTS, getLastMeasurement("E1").getCapacityWatts(), 0, true);
-        var other =
-                new RegionShares.RegionLoad(otherShareCount * RATED_WATTS, otherCapacityCount * RATED_WATTS, 0, true);
+                shareCount * RATED_WATTS,
+                getLastMeasurement("E1").getCapacityWatts(),
+                getLastMeasurement("E1").getCapacityWatts(),
+                0,
+                true);
+        var other = new RegionShares.RegionLoad(
+                otherShareCount * RATED_WATTS,
+                otherCapacityCount * RATED_WATTS,
+                otherCapacityCount * RATED_WATTS,
+                0,
+                true);
         return RegionShares.rebalanceShares(Map.of("north", load, "south", other))
                 .orElseThrow()
                 .get("north");

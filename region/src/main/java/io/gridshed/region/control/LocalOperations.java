@@ -206,8 +206,13 @@ public final class LocalOperations {
         return new EventStatus(
                 summarizeEvent(event),
                 status.measuredMw(),
+                status.measuredMw() == null ? List.of(region) : List.of(),
+                status.measurementAgeMs(),
+                status.silentFraction(),
                 status.estimatedMw(),
                 status.shortfallMw(),
+                status.plan() == null ? null : status.plan().sustainableUntil(),
+                status.plan(),
                 CommandedLoad.resolveLimitPercent(event.getSpec().getCommandLimitPercent()),
                 status.alarms(),
                 status.assignedCount(),

@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.dispatch.Measurements;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.EventRound;
@@ -128,6 +129,11 @@ public final class StatusReader {
                 .setRegionTimeMillis(control.getRegionTimeMillis());
         if (!event.rounds().isEmpty()) {
             status.setLastRound(describeRound(event.rounds().getLast()));
+        }
+        Measurements.findCurrent(event, status.getRegionTimeMillis()).ifPresent(status::setCurrentMeasurement);
+        status.addAllReboundMeasurements(event.controllerState().getReboundMeasurementsList());
+        if (event.isRunning() && event.controllerState().hasPlan()) {
+            status.setPlan(event.controllerState().getPlan());
         }
         event.rounds().stream()
                 .skip(Integer.toUnsignedLong(afterRoundNumber))

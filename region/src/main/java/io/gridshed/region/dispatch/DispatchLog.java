@@ -86,6 +86,12 @@ final class DispatchLog {
         }
     }
 
+    void commitRebound(RoundEntry measurement) throws InterruptedException {
+        roundByteCounter.increment(measurement.getSerializedSize());
+        var _ = awaitResult(
+                control.appendRound(measurement), "A rebound measurement of event_id=" + measurement.getEventId());
+    }
+
     /** Returns whether {@code entry} was applied. It waits while it would discard a table that a round still needs. */
     boolean commitPresence(PresenceEntry entry) throws InterruptedException {
         while (usedTableIndexes.stream()

@@ -1,29 +1,50 @@
 package io.gridshed.region.dispatch;
 
 import io.gridshed.client.operator.EventAlarm;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.Measurements;
+import io.gridshed.core.dispatch.ReboundMeter;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.format.EnumNames;
+import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.region.RegionEvent;
 import io.gridshed.region.control.ControlPlane;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 
-/** Exports the newest rounds of a region's running events, summed over those events. Every replica has the same values. */
-record DispatchMetrics(ControlPlane control, String region) implements MeterBinder {
+/** Exports the newest measurements of a region's events, summed over those events. Every replica has the same values. */
+record DispatchMetrics(ControlPlane control, String region, DispatchSettings settings) implements MeterBinder {
     @Override
     public void bindTo(MeterRegistry metrics) {
         defineGauge("target.watts", "The shed that is due", RoundMeasurement::getTargetWatts)
                 .register(metrics);
-        defineGauge(
+        defineShedGauge(
                         "measured.watts",
-                        "The measured shed; NaN while that of an event is unknown",
-                        round -> round.hasShedWatts() ? round.getShedWatts() : Double.NaN)
+                        "The measured shed, negative during a rebound",
+                        RoundMeasurement::getShedWatts)
                 .register(metrics);
-        defineGauge(
+        defineShedGauge(
                         "estimated.watts",
                         "The part of the measured shed that rests on run time",
                         RoundMeasurement::getEstimatedWatts)
+                .register(metrics);
+        createGauge(
+                        "measurement.age.seconds",
+                        "The age of the oldest part of the measured shed; NaN while one is unknown",
+                        () -> streamShedValues(measurement ->
+                                        Math.max(0, control.getRegionTimeMillis() - measurement.getTimeMillis())
+                                                / 1000.0)
+                                .max()
+                                .orElse(0))
+                .register(metrics);
+        createGauge(
+                        "sustainable.seconds",
+                        "The time until the first planned shortfall; +Inf if there is none",
+                        this::findSustainableSeconds)
                 .register(metrics);
         defineGauge(
                         "shortfall.watts",
@@ -45,7 +66,41 @@ record DispatchMetrics(ControlPlane control, String region) implements MeterBind
     }
 
     private Gauge.Builder<?> defineGauge(String name, String description, ToDoubleFunction<RoundMeasurement> getValue) {
-        return Gauge.builder("gridshed.dispatch." + name, () -> sumOverEvents(getValue))
+        return createGauge(name, description, () -> sumOverEvents(getValue));
+    }
+
+    private Gauge.Builder<?> defineShedGauge(
+            String name, String description, ToDoubleFunction<RoundMeasurement> getValue) {
+        return createGauge(
+                name,
+                description + "; NaN while that of an event is unknown",
+                () -> streamShedValues(getValue).sum());
+    }
+
+    /** Returns a value, or NaN, for each event that can affect the load. */
+    private DoubleStream streamShedValues(ToDoubleFunction<RoundMeasurement> getValue) {
+        long nowMillis = control.getRegionTimeMillis();
+        return control.getState().getEvents().stream()
+                .filter(event -> (event.isRunning() && !event.selectedDevices().isEmpty())
+                        || ReboundMeter.isRebounding(event, nowMillis, settings))
+                .mapToDouble(event -> Measurements.findCurrent(event, nowMillis)
+                        .map(getValue::applyAsDouble)
+                        .orElse(Double.NaN));
+    }
+
+    private double findSustainableSeconds() {
+        return control.getState().getEvents().stream()
+                .filter(RegionEvent::isRunning)
+                .map(event -> event.controllerState().getPlan())
+                .filter(EventPlan::getHasShortfall)
+                .mapToDouble(
+                        plan -> Math.max(0, plan.getSustainableUntilMillis() - control.getRegionTimeMillis()) / 1000.0)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    private Gauge.Builder<?> createGauge(String name, String description, Supplier<Number> getValue) {
+        return Gauge.builder("gridshed.dispatch." + name, getValue)
                 .description(description)
                 .tag("region", region);
     }

@@ -3,6 +3,7 @@ package io.gridshed.region.dispatch;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.ObservedPresence;
+import io.gridshed.core.dispatch.ReboundMeter;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
@@ -95,7 +96,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     public static RoundScheduler startScheduler(
             NodeContext context, RegionControl control, RegionObservations observations) {
         DispatchSettings settings = readSettings(context);
-        new DispatchMetrics(control, context.node().site()).bindTo(context.metrics());
+        new DispatchMetrics(control, context.node().site(), settings).bindTo(context.metrics());
         return startScheduler(
                 context.runtime(), control, control::confirmRound, observations, settings, context.metrics());
     }
@@ -125,6 +126,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         scheduler.tasks.repeatTask("dispatch-presence", scheduler.presence::getPollInterval, scheduler::commitPresence);
         scheduler.tasks.repeatTask("dispatch-survey", SURVEY_CHECK_INTERVAL, scheduler::refreshSurvey);
         scheduler.tasks.repeatTask("dispatch-waivers", WAIVER_INTERVAL, scheduler::commitWaivers);
+        scheduler.tasks.repeatTask("dispatch-rebound", IDLE_POLL_INTERVAL, scheduler::measureRebounds);
         return scheduler;
     }
 
@@ -192,6 +194,17 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                     event,
                     planningTimer.record(() -> planner.planRound(
                             event, nowMillis, runtime.getRandom().nextLong())));
+        }
+    }
+
+    private void measureRebounds() throws InterruptedException {
+        for (RegionEvent listed : control.getState().getEvents()) {
+            long nowMillis = control.getRegionTimeMillis();
+            if (ReboundMeter.isMeasurementDue(listed, nowMillis, settings) && canDispatch()) {
+                RegionEvent event =
+                        control.getState().findEvent(listed.getEventId()).orElse(listed);
+                log.commitRebound(ReboundMeter.measureRebound(observations, event, nowMillis, settings));
+            }
         }
     }
 

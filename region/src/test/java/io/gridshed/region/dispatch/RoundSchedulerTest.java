@@ -97,7 +97,7 @@ class RoundSchedulerTest {
     @Test
     void exportsTargetShortfallAndAlarms() {
         var metrics = new SimpleMeterRegistry();
-        new DispatchMetrics(control, "north").bindTo(metrics);
+        new DispatchMetrics(control, "north", DispatchSettings.DEFAULT).bindTo(metrics);
         recordReports(DEVICE_COUNT);
         startScheduler();
         control.applyEntry(control.createEntry().setEventSpec(SPEC.toBuilder().setTargetWatts(1_000_000)));
@@ -106,7 +106,15 @@ class RoundSchedulerTest {
                 .isEqualTo(1_000_000);
         assertThat(metrics.get("gridshed.dispatch.shortfall.watts").gauge().value())
                 .isEqualTo(150_000);
-        assertThat(metrics.get("gridshed.dispatch.alarms").gauges()).allMatch(gauge -> gauge.value() == 0);
+        assertThat(metrics.get("gridshed.dispatch.alarms").gauges())
+                .filteredOn(gauge -> gauge.value() != 0)
+                .extracting(gauge -> gauge.getId().getTag("alarm"))
+                .containsExactly("unsustainable");
+        assertThat(metrics.get("gridshed.dispatch.sustainable.seconds").gauge().value())
+                .isZero();
+        // The first round measured before its commands.
+        assertThat(metrics.get("gridshed.dispatch.measured.watts").gauge().value())
+                .isNaN();
 
         control.nowMillis = START_MILLIS + 70_000;
         awaitRound(2);

@@ -11,6 +11,7 @@ import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.Exemption;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.ReboundMeasurement;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.client.operator.Scope;
@@ -61,24 +62,24 @@ public final class RegionViews {
             String region, io.gridshed.server.region.proto.RegionEventStatus status) {
         EventSpec spec = status.getSpec();
         RoundMeasurement measurement = status.getLastRound().getMeasurement();
-        // Rounds stop with the event, so the last measurement describes the present only while the event runs.
+        // Rounds stop with the event, so the last one describes the present only while the event runs.
         boolean isLive = status.hasLastRound() && status.getPhase() == EventPhase.EVENT_PHASE_RUNNING;
-        // An exemption can release most devices between two rounds. The shed is then unknown until the next round.
-        boolean isShedCurrent = isLive
-                && 2L * status.getAssignedCount() >= status.getLastRound().getAssignedCount();
         EventState state = getState(spec, status.getCancelMillis(), status.getRegionTimeMillis());
+        RoundMeasurement current = status.getCurrentMeasurement();
         return new RegionEventStatus(
                 region,
                 state,
                 status.getIsCancelledLocally(),
                 spec.getRevision(),
                 getShareMw(spec, state),
-                isShedCurrent ? getShedMw(measurement) : null,
-                isShedCurrent ? getMarginMw(measurement) : null,
-                isShedCurrent ? getUnobservedMw(measurement) : null,
+                getShedMw(current),
+                getMarginMw(current),
+                getUnobservedMw(current),
+                current.hasShedWatts() ? Math.max(0, status.getRegionTimeMillis() - current.getTimeMillis()) : null,
+                current.hasShedWatts() ? current.getSilentFraction() : null,
                 isLive ? toMegawatts(measurement.getCapacityWatts()) : null,
-                isShedCurrent && measurement.hasShedWatts() ? toMegawatts(measurement.getEstimatedWatts()) : null,
-                isShedCurrent && measurement.hasShedWatts() ? toMegawatts(measurement.getSettlingWatts()) : null,
+                current.hasShedWatts() ? toMegawatts(current.getEstimatedWatts()) : null,
+                current.hasShedWatts() ? toMegawatts(current.getSettlingWatts()) : null,
                 isLive ? toMegawatts(measurement.getShortfallWatts()) : 0,
                 isLive ? toMegawatts(measurement.getCommandedWatts()) : null,
                 isLive ? toMegawatts(measurement.getCommandLimitWatts()) : null,
@@ -91,6 +92,16 @@ public final class RegionViews {
                 status.getOptedOutCount(),
                 status.getUnconfirmedReleaseCount(),
                 status.getUnobservedCount(),
+                // A plan that starts from an unknown shed is no better known.
+                status.hasPlan() && measurement.hasShedWatts()
+                        ? PlanViews.describePlan(status.getPlan(), status.getRegionTimeMillis())
+                        : null,
+                status.getReboundMeasurementsList().stream()
+                        .map(rebound -> new ReboundMeasurement(
+                                Instant.ofEpochMilli(rebound.getTimeMillis()),
+                                getShedMw(rebound),
+                                getMarginMw(rebound)))
+                        .toList(),
                 status.getRoundsList().stream().map(RegionViews::describeRound).toList());
     }
 

@@ -132,7 +132,7 @@ final class EventMonitor implements AutoCloseable {
             return;
         }
         Double measuredMw = status.measuredMw();
-        if (measuredMw != null && status.unreachableRegions().isEmpty()) {
+        if (measuredMw != null && status.unmeasuredRegions().isEmpty()) {
             history.appendRecord(
                     HistoryFile.EVENT_STATUS,
                     new EventStatusRecord(ReferenceClock.getMicros() - status.ageMs() * 1000, eventId, measuredMw));

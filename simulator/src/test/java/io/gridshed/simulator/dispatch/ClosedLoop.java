@@ -24,7 +24,9 @@ final class ClosedLoop {
             ImmutableMap.of("north", 0.36, "south", 0.30, "east", 0.21, "west", 0.13);
     static final Map<String, Double> ONE_REGION = Map.of("north", 1.0);
 
-    private static final long DAY_MILLIS = 86_400_000;
+    static final Map<String, Double> TWO_REGIONS = ImmutableMap.of("north", 0.6, "south", 0.4);
+    static final long DEFAULT_ORIGIN_MILLIS = 1_800_000_000_000L;
+    static final long DAY_MILLIS = 86_400_000;
 
     record Truth(double shedWattHours, double shedWatts) {}
 
@@ -45,10 +47,15 @@ final class ClosedLoop {
     final List<Sample> samples = new ArrayList<>();
 
     private final Map<String, EventSpec> specs = new TreeMap<>();
-    private long originMillis = 1_800_000_000_000L;
+    private long originMillis;
     private int timeSeconds;
 
     ClosedLoop(LoopFleet fleet, Map<String, Double> regionFractions, int deviceCount, long seed) {
+        this(fleet, regionFractions, deviceCount, seed, DEFAULT_ORIGIN_MILLIS);
+    }
+
+    ClosedLoop(LoopFleet fleet, Map<String, Double> regionFractions, int deviceCount, long seed, long originMillis) {
+        this.originMillis = originMillis;
         DispatchSettings settings =
                 DispatchSettings.DEFAULT.scaleByTimeFactor(fleet.behavior().timeFactor());
         int firstDeviceNumber = 0;
@@ -98,7 +105,7 @@ final class ClosedLoop {
                 spec,
                 RegionShares.splitTarget(
                         spec.getTargetWatts(),
-                        Maps.transformValues(quoteCapacity(spec.build()), CapacityQuote::getCapacityWatts)));
+                        RegionShares.computeShareWeights(spec.getTargetWatts(), quoteCapacity(spec.build()))));
     }
 
     void amendTarget(String eventId, double targetWatts) {
@@ -182,10 +189,11 @@ final class ClosedLoop {
     private void rebalanceShares(EventSpec spec) {
         RegionShares.rebalanceShares(Maps.transformValues(regions, region -> {
                     RegionEvent event = region.getEvent(spec.getEventId());
-                    return new RegionShares.RegionLoad(
+                    return RegionShares.RegionLoad.fromRound(
                             event.getSpec().getTargetWatts(),
-                            getMeasurement(event).getCapacityWatts(),
-                            getMeasurement(event).getPausedWatts(),
+                            event.getSpec(),
+                            getMeasurement(event),
+                            event.controllerState().getPlan(),
                             event.isRunning() && !event.rounds().isEmpty());
                 }))
                 .ifPresent(shares -> deliverSpec(spec.toBuilder(), shares));

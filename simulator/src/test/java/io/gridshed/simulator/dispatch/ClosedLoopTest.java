@@ -346,13 +346,13 @@ class ClosedLoopTest {
         EventSpec.Builder second = loop.createSpec("E2", 1, 30, 1230);
         CapacityQuote quote =
                 Iterables.getOnlyElement(loop.quoteCapacity(second.build()).values());
-        double targetWatts = 0.95 * quote.getSustainedCapacityWatts();
+        double targetWatts = quote.getPlan().getSustainedCapacityWatts();
         loop.submitEvent(second.setTargetWatts(Math.round(targetWatts)));
         loop.runUntil(1231);
 
-        assertThat(unmeasured.getUnmeasuredFraction()).isEqualTo(1);
+        assertThat(unmeasured.getPlan().getUnmeasuredFraction()).isEqualTo(1);
         assertThat(unmeasured.getHourlyCapacityWatts(1)).isZero();
-        assertThat(quote.getUnmeasuredFraction()).isLessThan(0.1);
+        assertThat(quote.getPlan().getUnmeasuredFraction()).isLessThan(0.1);
         assertThat(loop.getTrueShedWatts(1130, 1230)).isCloseTo(targetWatts, withinPercentage(3));
         RoundMeasurement last = ClosedLoop.getMeasurement(region.getEvent("E2"));
         assertThat(last.getCapacityWatts()).isLessThan(1.3 * targetWatts);
@@ -362,10 +362,11 @@ class ClosedLoopTest {
     void movesShareAwayFromRegionThatLosesItsDevices() {
         RegionEvent event = holdTargetAfterOptOuts(0.65);
 
-        // The region keeps what it can deliver, less its margin.
+        // The region keeps most of what it can deliver until the end, which is less than it could deliver now.
+        double sustainedWatts = event.controllerState().getPlan().getExpectedCapacityWatts();
         assertThat((double) event.getSpec().getTargetWatts())
-                .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS)
-                .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
+                .isGreaterThan(0.25 * TARGET_WATTS)
+                .isBetween(0.65 * sustainedWatts, sustainedWatts);
         assertThat((double) holdTargetAfterOptOuts(0.8).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
     }
@@ -391,7 +392,13 @@ class ClosedLoopTest {
         regions.runUntil(241);
 
         assertThat(regions.getTrueShedWatts(180, 240)).isCloseTo(1.5 * TARGET_WATTS, withinPercentage(3));
-        return east.getEvent("E1");
+        RegionEvent event = east.getEvent("E1");
+        regions.runUntil(631);
+        assertThat(regions.getTrueShedWatts(570, 630)).isCloseTo(1.5 * TARGET_WATTS, withinPercentage(5));
+        assertThat(east.getEvent("E1").getSpec().getTargetWatts())
+                .as("the share at the end")
+                .isEqualTo(event.getSpec().getTargetWatts());
+        return event;
     }
 
     @Test

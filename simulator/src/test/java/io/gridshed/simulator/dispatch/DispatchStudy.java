@@ -146,7 +146,7 @@ final class DispatchStudy {
             EventSpec.Builder spec = loop.createSpec("E" + day, 1, 30, 1830);
             Collection<CapacityQuote> quotes = loop.quoteCapacity(spec.build()).values();
             double sustainedWatts = quotes.stream()
-                    .mapToDouble(CapacityQuote::getSustainedCapacityWatts)
+                    .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
                     .sum();
             double targetWatts = switch (day % 6) {
                 case 3 -> 80.0 * deviceCount;

@@ -152,7 +152,10 @@ class FieldControlTest {
         RoundMeasurement limited = ClosedLoop.getMeasurement(getEvent(loop));
 
         assertThat(limited.getAlarmsList())
-                .containsExactly(DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT, DispatchAlarm.DISPATCH_ALARM_OFF_TARGET);
+                .containsExactly(
+                        DispatchAlarm.DISPATCH_ALARM_COMMAND_LIMIT,
+                        DispatchAlarm.DISPATCH_ALARM_OFF_TARGET,
+                        DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
         assertThat(limited.getCommandedWatts()).isCloseTo(2 * TARGET_WATTS, withinPercentage(5));
         assertThat(limited.getShortfallWatts()).isCloseTo(TARGET_WATTS, withinPercentage(10));
         RegionEvent event = getEvent(loop);

@@ -7,9 +7,12 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.PresencePlanner;
+import io.gridshed.core.dispatch.ReboundMeter;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.UsageWaivers;
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
@@ -61,6 +64,8 @@ final class LoopRegion {
 
     /** While set, devices report and receive no command, as behind an overloaded gateway. */
     boolean isDeliveryStalled;
+    /** Presence is committed before every so many rounds. A large study raises this to save time. */
+    int presenceRoundCount = 1;
 
     private final LoopFleet fleet;
     private final DispatchSettings settings;
@@ -118,6 +123,23 @@ final class LoopRegion {
         applyEntry(createEntry()
                 .setRound(RoundCompactor.compactRound(
                         getEvent(planned.getEventId()).createRoundBasis(state.getCandidateTable()), planned)));
+    }
+
+    /** Commits a cancelled event with {@code controllerState}, so that the region knows what an event of another run measured. */
+    void addEarlierEvent(ControllerState controllerState) {
+        EventSpec.Builder spec = EventSpec.newBuilder()
+                .setEventId("earlier-" + logIndex)
+                .setRevision(1)
+                .setStartMillis(nowMillis)
+                .setEndMillis(nowMillis + 1000);
+        applyEntry(createEntry().setEventSpec(spec));
+        applyEntry(createEntry()
+                .setRound(RoundEntry.newBuilder()
+                        .setEventId(spec.getEventId())
+                        .setEventRevision(1)
+                        .setDesign(EventDesign.getDefaultInstance())
+                        .setControllerState(controllerState)));
+        applyEntry(createEntry().setEventSpec(spec.setRevision(2).setIsCancelled(true)));
     }
 
     void commitPresence() {
@@ -213,8 +235,13 @@ final class LoopRegion {
         for (RegionEvent listed : state.getEvents()) {
             RegionEvent event = getEvent(listed.getEventId());
             if (RoundSchedule.isRoundDue(event, nowMillis, settings)) {
-                commitPresence();
+                if (event.getRoundNumber() % presenceRoundCount == 0) {
+                    commitPresence();
+                }
                 applyRound(planner.planRound(event, nowMillis, random.nextLong()));
+            } else if (ReboundMeter.isMeasurementDue(event, nowMillis, settings)) {
+                applyEntry(createEntry()
+                        .setRound(ReboundMeter.measureRebound(readObservations(), event, nowMillis, settings)));
             }
         }
     }

@@ -35,13 +35,15 @@ class RotationTest {
     @Test
     void previewsAnEventWithinTheLimitAsWithoutALimit() {
         EventSpec spec = loop.createSpec("E1", UNREACHABLE_WATTS, 30, 570).build();
-        double limitedWatts = loop.quoteCapacity(spec).get("north").getSustainedCapacityWatts();
+        double limitedWatts = loop.quoteCapacity(spec).get("north").getPlan().getSustainedCapacityWatts();
         var unlimited = new ClosedLoop(LoopFleet.STEADY, ClosedLoop.ONE_REGION, DEVICE_COUNT, 1);
         unlimited.runUntil(30);
 
         assertThat(limitedWatts)
                 .isPositive()
-                .isCloseTo(unlimited.quoteCapacity(spec).get("north").getSustainedCapacityWatts(), withinPercentage(1));
+                .isCloseTo(
+                        unlimited.quoteCapacity(spec).get("north").getPlan().getSustainedCapacityWatts(),
+                        withinPercentage(1));
     }
 
     @Test

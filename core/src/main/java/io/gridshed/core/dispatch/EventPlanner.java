@@ -1,0 +1,204 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.dispatch.proto.DispatchAlarm;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.dispatch.proto.SupplyPoint;
+import io.gridshed.core.plan.PlanGrid;
+import io.gridshed.core.plan.PlanInputs;
+import io.gridshed.core.plan.PlanInputs.TypeInputs;
+import io.gridshed.core.plan.PlanSolver;
+import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.plan.proto.ResponseTrace;
+import io.gridshed.core.plan.proto.TracePoint;
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Plans the remainder of an event, for a quote and for a round alike, from the pools that its rounds select from.
+ *
+ * @param leadMillis how long before the start the first devices begin
+ */
+record EventPlanner(
+        RegionState state,
+        FleetModel model,
+        DispatchSettings settings,
+        EventSpec spec,
+        DevicePools pools,
+        SupplyCurve supply,
+        long leadMillis,
+        long nowMillis) {
+    private static final int SUPPLY_POINTS_PER_TIER = 8;
+    /** A plan is repeated at this interval, in appliance hours, unless the event or its shortfall changes. */
+    private static final double PLAN_INTERVAL_HOURS = 1.0 / 60;
+
+    /**
+     * What a running event has done so far.
+     *
+     * @param limitWatts the limit on commanded load, before the allowance for {@code rotatedWatts}
+     */
+    private record Progress(
+            List<ResponseTrace> traces,
+            RoaringBitmap assigned,
+            IntToLongFunction getRotationMillis,
+            double limitWatts,
+            double rotatedWatts,
+            RoundMeasurement measurement) {
+        static final Progress NONE = new Progress(
+                List.of(),
+                new RoaringBitmap(),
+                _ -> RotationSchedule.NO_ROTATION,
+                0,
+                0,
+                RoundMeasurement.getDefaultInstance());
+    }
+
+    /** Quotes an event that has selected no device. Its capacity is the lowest of its plans, and its intervals are the first plan's. */
+    CapacityQuote.Builder createQuote() {
+        List<PlanGrid> grids = PlanSchedule.listGrids(spec, nowMillis, settings);
+        PlanSolver solver = createSolver(grids.getFirst(), Progress.NONE);
+        EventPlan.Builder plan = solvePlan(solver);
+        for (PlanGrid grid : grids.subList(1, grids.size())) {
+            EventPlan.Builder later = solvePlan(createSolver(grid, Progress.NONE));
+            if (!plan.getHasShortfall()) {
+                plan.setHasShortfall(later.getHasShortfall())
+                        .setSustainableUntilMillis(later.getSustainableUntilMillis());
+            }
+            plan.setSustainedCapacityWatts(
+                            Math.min(plan.getSustainedCapacityWatts(), later.getSustainedCapacityWatts()))
+                    .setExpectedCapacityWatts(
+                            Math.min(plan.getExpectedCapacityWatts(), later.getExpectedCapacityWatts()));
+        }
+        List<SupplyPoint> points = supply.samplePoints(SUPPLY_POINTS_PER_TIER);
+        return CapacityQuote.newBuilder()
+                .setDispatchableCount(points.getLast().getDeviceCount())
+                .setCapacityWatts(supply.getCapacityWatts())
+                .addAllSupplyCurve(points)
+                .addAllHourlyCapacityWatts(solver.computeHourlyWatts())
+                .setPlan(plan);
+    }
+
+    /** Adds the plan and its alarm to {@code round}, which has its measurement and its traces. */
+    void addPlan(RegionEvent event, RoundInputs inputs, RoundEntry.Builder round) {
+        RoundMeasurement measurement = round.getMeasurement();
+        EventPlan plan = isPlanCurrent(event, measurement)
+                ? event.controllerState().getPlan()
+                : planRemainder(new Progress(
+                        round.getControllerState().getTracesList(),
+                        event.assignedDevices(),
+                        inputs.getIndex()::getRotationMillis,
+                        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
+                        inputs.sumRotatedWatts(nowMillis),
+                        measurement));
+        setPlan(round, plan);
+    }
+
+    static void setPlan(RoundEntry.Builder round, EventPlan plan) {
+        round.getControllerStateBuilder().setPlan(plan);
+        if (plan.getHasShortfall()) {
+            round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
+        }
+    }
+
+    private boolean isPlanCurrent(RegionEvent event, RoundMeasurement measurement) {
+        if (RoundQueue.isChanged(event) || event.selectedDevices().isEmpty()) {
+            return false;
+        }
+        return hasPresentShortfall(measurement)
+                        == hasPresentShortfall(event.rounds().getLast().measurement())
+                && Math.abs(nowMillis - event.controllerState().getPlan().getTimeMillis())
+                        < PLAN_INTERVAL_HOURS * settings.previewInterval().toMillis();
+    }
+
+    private EventPlan planRemainder(Progress progress) {
+        PlanGrid grid = PlanSchedule.listGrids(spec, nowMillis, settings).getFirst();
+        EventPlan.Builder plan = solvePlan(createSolver(grid, progress));
+        if (hasPresentShortfall(progress.measurement())) {
+            // A measured shortfall outranks the model.
+            double deliverableWatts = getPeakWatts()
+                    * Math.max(0, 1 - progress.measurement().getShortfallWatts() / Math.max(1, spec.getTargetWatts()));
+            plan.setHasShortfall(true)
+                    .setSustainableUntilMillis(grid.startMillis())
+                    .setSustainedCapacityWatts(Math.min(plan.getSustainedCapacityWatts(), deliverableWatts));
+        }
+        return plan.build();
+    }
+
+    private boolean hasPresentShortfall(RoundMeasurement measurement) {
+        return measurement.getShortfallWatts() > (1 - PlanSolver.SUSTAINABLE_FRACTION) * spec.getTargetWatts();
+    }
+
+    private EventPlan.Builder solvePlan(PlanSolver solver) {
+        return solver.createPlan(getPeakWatts()).setTimeMillis(nowMillis);
+    }
+
+    private double getPeakWatts() {
+        return (double) EventSteps.getWholeSpec(spec).getTargetWatts();
+    }
+
+    private PlanSolver createSolver(PlanGrid grid, Progress progress) {
+        EventSpec planned = spec.toBuilder()
+                .setStartMillis(grid.startMillis())
+                .setEndMillis(grid.endMillis())
+                .build();
+        long beginMillis = Math.max(nowMillis, CommandTimes.getPlannedBeginMillis(planned, leadMillis));
+        var sampler = new LimitSampler(
+                state, planned, grid, beginMillis, settings.roundInterval().toMillis());
+        Strata strata = pools.strata();
+        RoaringBitmap resting = state.getCandidateTable()
+                .presence()
+                .filterMeasurable(state.findDevicesInScope(spec.getScope(), strata.getCandidates()));
+        RoaringBitmap restingSample = LimitSampler.sampleDevices(resting);
+        List<int[]> segmentCounts = supply.listUnusedSegments(SUPPLY_POINTS_PER_TIER);
+        List<TypeInputs> types = new ArrayList<>();
+        for (DeviceType type : strata.listDeviceTypes()) {
+            List<TracePoint> trace = progress.traces().stream()
+                    .filter(candidate -> candidate.getDeviceType().equals(type.name()))
+                    .map(ResponseTrace::getPointsList)
+                    .findAny()
+                    .orElse(List.of());
+            double loadRatio = trace.isEmpty()
+                    ? strata.getSurveyedLoadRatio(type)
+                    : trace.getLast().getLoadRatio();
+            types.add(new TypeInputs(
+                    model.getTypeModel(type),
+                    model.getTypeModel(type).createForecast(grid.startMillis(), loadRatio),
+                    trace,
+                    StratumResponse.getMinimumDutyFraction(type),
+                    hours -> CommandedLoad.getNominalRatio(type, hours),
+                    segmentCounts.stream()
+                            .mapToDouble(counts -> strata.sumRatedWatts(type, i -> counts[i]))
+                            .toArray(),
+                    sampler.computeLateWatts(type, restingSample, resting.getCardinality()),
+                    sampler.sampleRotation(type, pools, progress.assigned(), progress.getRotationMillis())));
+        }
+        RoundMeasurement measurement = progress.measurement();
+        double limitRatio = CommandedLoad.resolveLimitPercent(spec.getCommandLimitPercent()) / 100.0;
+        double allowanceWatts = Math.max(0, progress.limitWatts() - limitRatio * getPeakWatts());
+        boolean isMeasured = measurement.hasShedWatts() && !progress.assigned().isEmpty();
+        return new PlanSolver(new PlanInputs(
+                grid,
+                settings.previewInterval().toMillis(),
+                PlanSchedule.computeTargetFractions(spec, grid),
+                types,
+                SupplyCurve.getReuseSegmentIndex(SUPPLY_POINTS_PER_TIER),
+                (peakWatts, rotatedWatts) -> CommandedLoad.addRotationAllowance(
+                        spec,
+                        limitRatio * peakWatts + allowanceWatts,
+                        peakWatts,
+                        progress.rotatedWatts() + rotatedWatts),
+                measurement.getShedWatts() + measurement.getSilentWatts() + measurement.getSettlingWatts(),
+                isMeasured
+                        ? measurement.getStandardErrorWatts() + Math.abs(measurement.getSettlingWatts()) / 2
+                        : Double.POSITIVE_INFINITY));
+    }
+}

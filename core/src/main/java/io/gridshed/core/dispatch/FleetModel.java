@@ -1,0 +1,74 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.plan.TypeModel;
+import io.gridshed.core.plan.proto.ResponseTrace;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** How a region's devices respond, as its committed events have measured it. Running events count too. Immutable. */
+final class FleetModel {
+    private static final int CONSULTED_EVENT_COUNT = 500;
+    /** A settling curve with fewer reports is too noisy for a later event. */
+    private static final int MINIMUM_SETTLING_REPORT_COUNT = 100;
+    /** The first round relies on the gain alone, so the gain must be this precise. */
+    private static final double MAXIMUM_GAIN_ERROR = 0.15;
+
+    // Both are indexed by device type.
+    private final List<TypeModel> typeModels = new ArrayList<>();
+    private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
+
+    /**
+     * @param events oldest first
+     * @param previous supplies the fits whose measurements have not changed
+     */
+    FleetModel(List<RegionEvent> events, DispatchSettings settings, @Nullable FleetModel previous) {
+        List<ControllerState> states = events.reversed().stream()
+                .map(RegionEvent::controllerState)
+                .filter(state -> state.getTracesCount() > 0)
+                .limit(CONSULTED_EVENT_COUNT)
+                .toList();
+        for (DeviceType type : DeviceType.ALL) {
+            List<ResponseTrace> traces = states.stream()
+                    .flatMap(state -> state.getTracesList().stream())
+                    .filter(trace -> trace.getDeviceType().equals(type.name()))
+                    .toList();
+            typeModels.add(TypeModel.fitModel(
+                    type,
+                    traces,
+                    settings.previewInterval().toMillis(),
+                    previous == null ? null : previous.getTypeModel(type)));
+            settlingCurves.add(states.stream()
+                    .flatMap(state -> state.getSettlingList().stream())
+                    .filter(settling -> settling.getDeviceType().equals(type.name()))
+                    .map(settling -> SettlingCurve.fromAdditions(
+                            settling.getAdditions(),
+                            settling.getPriorRatio(),
+                            ApplianceTimes.getResponseTimeoutMillis(settings)))
+                    .filter(curve -> curve.isComplete() && curve.getReportCount() >= MINIMUM_SETTLING_REPORT_COUNT)
+                    .findFirst());
+        }
+    }
+
+    TypeModel getTypeModel(DeviceType type) {
+        return typeModels.get(type.ordinal());
+    }
+
+    /** Returns the newest response to additions that was observed for the whole response timeout. */
+    Optional<SettlingCurve> findSettlingCurve(DeviceType type) {
+        return settlingCurves.get(type.ordinal());
+    }
+
+    /** Returns the ratio by which a first round sizes its commands. Unmeasured, it is 1, so that the round never overshoots. */
+    double getInitialRatio(DeviceType type) {
+        TypeModel model = getTypeModel(type);
+        return findSettlingCurve(type)
+                .filter(_ -> model.getGainError() <= MAXIMUM_GAIN_ERROR)
+                .map(curve -> Math.max(model.getResponse().gain(), curve.getGain()))
+                .orElse(1.0);
+    }
+}

@@ -1,0 +1,53 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRound;
+import io.gridshed.core.region.RegionEvent;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether a measured shed still describes the present. The API and the metrics show no other. */
+public final class Measurements {
+    private static final int LIFETIME_ROUND_COUNT = 3;
+    /** It outlasts an election, so that a short round interval does not make every delay visible. */
+    private static final long MINIMUM_LIFETIME_MILLIS = 15_000;
+
+    private Measurements() {}
+
+    /** Returns the newest measurement of {@code event}, unless its shed is unknown or out of date. */
+    public static Optional<RoundMeasurement> findCurrent(RegionEvent event, long nowMillis) {
+        List<RoundMeasurement> rebound = event.controllerState().getReboundMeasurementsList();
+        if (event.rounds().isEmpty() || (rebound.isEmpty() && isLastRoundSuperseded(event))) {
+            return Optional.empty();
+        }
+        return Optional.of(rebound.isEmpty() ? event.rounds().getLast().measurement() : rebound.getLast())
+                .filter(measurement -> measurement.hasShedWatts() && nowMillis < measurement.getExpiryMillis());
+    }
+
+    static long computeExpiryMillis(long nowMillis, DispatchSettings settings) {
+        return nowMillis
+                + Math.max(
+                        MINIMUM_LIFETIME_MILLIS,
+                        LIFETIME_ROUND_COUNT * settings.roundInterval().toMillis());
+    }
+
+    /**
+     * Returns the expiry of a round's measurement. If most devices have a command whose effect it does not show, as in a first
+     * round, it expires as soon as those commands can take effect.
+     *
+     * @param unshownCount the devices that the round adds or releases, and those with a command in flight
+     * @param deviceCount the devices that are assigned before or after the round
+     */
+    static long computeExpiryMillis(
+            int unshownCount, int deviceCount, long beginMillis, long nowMillis, DispatchSettings settings) {
+        return Math.max(beginMillis, 2L * unshownCount > deviceCount ? 0 : computeExpiryMillis(nowMillis, settings));
+    }
+
+    /** An exemption or a cancel can release most devices between two measurements, and an amend can begin them early. */
+    private static boolean isLastRoundSuperseded(RegionEvent event) {
+        EventRound round = event.rounds().getLast();
+        return 2L * event.assignedDevices().getCardinality() < round.assignedCount()
+                || CommandTimes.getPlannedBeginMillis(event) < round.change().notBeforeMillis();
+    }
+}

@@ -1,0 +1,112 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.plan.proto.ResponseTrace;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.RoundEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Goes on measuring an event that has stopped running, through its restore window and its rebound. */
+public final class ReboundMeter {
+    /** An event keeps this many measurements of its last rebound, evenly spaced, and the newest. */
+    private static final int KEPT_MEASUREMENT_COUNT = 48;
+
+    private ReboundMeter() {}
+
+    /** Returns whether the devices of {@code event} are returning or rebounding. */
+    public static boolean isRebounding(RegionEvent event, long nowMillis, DispatchSettings settings) {
+        return !event.isRunning() && !event.selectedDevices().isEmpty() && nowMillis < getEndMillis(event, settings);
+    }
+
+    public static boolean isMeasurementDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
+        return nowMillis - event.controllerState().getTimeMillis()
+                        >= settings.roundInterval().toMillis()
+                && isRebounding(event, nowMillis, settings);
+    }
+
+    /** Returns the entry with the present measurement. It waits for the other nodes. */
+    public static RoundEntry measureRebound(
+            RegionObservations observations, RegionEvent event, long nowMillis, DispatchSettings settings) {
+        var index = new EventIndex(event.design(), Strata.fromDesign(event.design()));
+        Strata strata = index.getStrata();
+        List<StratumSample> samples = EventSample.combinePartitions(
+                        event, strata, observations.sampleEvent(event, nowMillis), settings)
+                .strata();
+        // Later events may take the selected devices, or the controls, which are no longer held out.
+        int comparedCount = samples.stream()
+                .filter(StratumSample::hasControls)
+                .mapToInt(sample -> sample.coveredTreatedCount)
+                .sum();
+        Optional<ShedEstimate> estimate = ShedEstimate.combineStrata(
+                        strata, samples, StratumResponse.createPriors(event.design(), strata, _ -> 1), 0, 0)
+                .filter(_ -> 2 * comparedCount >= event.selectedDevices().getCardinality());
+        RoundMeasurement.Builder measurement = RoundMeasurement.newBuilder()
+                .setTimeMillis(nowMillis)
+                .setExpiryMillis(Measurements.computeExpiryMillis(nowMillis, settings));
+        estimate.ifPresent(known -> measurement
+                .setShedWatts(known.shedWatts() - known.silentWatts())
+                .setSilentWatts(known.silentWatts())
+                .setSilentFraction(computeSilentFraction(samples))
+                .setEstimatedWatts(known.estimatedWatts())
+                .setStandardErrorWatts(known.standardErrorWatts())
+                .setUnobservedWatts(Math.abs(known.pendingWatts()) + known.silentWatts())
+                .setSettlingWatts(known.pendingWatts()));
+        RegionState state = observations.state();
+        RoaringBitmap curtailed = Bitmaps.filterBitmap(
+                event.assignedDevices(),
+                deviceIndex -> state.getShadows().getCurtailmentEndMillis(deviceIndex) > nowMillis);
+        return RoundEntry.newBuilder()
+                .setEventId(event.getEventId())
+                .setPreviousRoundNumber(event.getRoundNumber())
+                .setIsReboundMeasurement(true)
+                .setControllerState(ControllerState.newBuilder()
+                        .setTimeMillis(nowMillis)
+                        .addAllTraces(
+                                new TraceRecorder(event, index, samples, curtailed, estimate.isPresent(), settings)
+                                        .recordTraces(nowMillis))
+                        .addAllReboundMeasurements(appendMeasurement(event, measurement.build(), settings)))
+                .build();
+    }
+
+    /** Counts devices and not watts, since the shed passes through 0. */
+    private static double computeSilentFraction(List<StratumSample> samples) {
+        int treatedCount = samples.stream()
+                .mapToInt(sample -> sample.treatedCount + sample.uncoveredTreatedCount)
+                .sum();
+        int reportingCount = samples.stream()
+                .mapToInt(sample -> sample.reportingTreatedCount)
+                .sum();
+        return (double) (treatedCount - reportingCount) / Math.max(1, treatedCount);
+    }
+
+    private static List<RoundMeasurement> appendMeasurement(
+            RegionEvent event, RoundMeasurement measurement, DispatchSettings settings) {
+        List<RoundMeasurement> kept = new ArrayList<>(event.controllerState().getReboundMeasurementsList());
+        long spacingMillis = (getEndMillis(event, settings)
+                        - event.rounds().getLast().change().timeMillis())
+                / KEPT_MEASUREMENT_COUNT;
+        if (kept.size() >= 2
+                && kept.getLast().getTimeMillis() - kept.get(kept.size() - 2).getTimeMillis() < spacingMillis) {
+            kept.removeLast();
+        }
+        kept.add(measurement);
+        return kept;
+    }
+
+    private static long getEndMillis(RegionEvent event, DispatchSettings settings) {
+        long returnMillis =
+                event.assignedDevices().isEmpty() ? event.changes().getLast().timeMillis() : event.getHardEndMillis();
+        long beginMillis = event.controllerState().getTracesList().stream()
+                .mapToLong(ResponseTrace::getBeginMillis)
+                .min()
+                .orElse(returnMillis);
+        return returnMillis + ApplianceTimes.getReboundMillis(returnMillis - beginMillis, settings);
+    }
+}

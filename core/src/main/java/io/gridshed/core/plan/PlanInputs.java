@@ -1,0 +1,61 @@
+package io.gridshed.core.plan;
+
+import io.gridshed.core.plan.proto.TracePoint;
+import java.util.List;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * The state of an event and its fleet from which a plan starts. Devices are measured by their rated power.
+ *
+ * @param targetFractions the target in each step, relative to the event's peak target
+ * @param reuseSegmentIndex the segment of the selection order before which rounds reuse released devices
+ * @param commandLimitWatts the limit on commanded load, by the peak target and the nominal load that the plan has rotated
+ * @param measuredWatts the shed once the commands in flight have settled
+ * @param measurementErrorWatts its standard error; infinite if there is no measurement
+ */
+@SuppressWarnings("ArrayRecordComponent") // Inputs are never compared, and no array is modified.
+public record PlanInputs(
+        PlanGrid grid,
+        long hourMillis,
+        double[] targetFractions,
+        List<TypeInputs> types,
+        int reuseSegmentIndex,
+        DoubleBinaryOperator commandLimitWatts,
+        double measuredWatts,
+        double measurementErrorWatts) {
+    /**
+     * The devices of one type.
+     *
+     * @param trace the event's own, up to the present
+     * @param minimumLoadRatio the least load ratio that counts as nominal load
+     * @param commandedRatio the commanded load relative to the nominal one, by the hours in the event
+     * @param segmentWatts the unused devices in each consecutive segment of the selection order
+     * @param lateWatts by step, the devices that have become eligible since the plan's start, as when a rest ends
+     */
+    public record TypeInputs(
+            TypeModel model,
+            LoadForecast forecast,
+            List<TracePoint> trace,
+            double minimumLoadRatio,
+            DoubleUnaryOperator commandedRatio,
+            double[] segmentWatts,
+            double[] lateWatts,
+            Rotation rotation) {}
+
+    /**
+     * When duration limits remove devices. Each array is indexed by step.
+     *
+     * @param assignedSurvival the share of the assigned devices that remain
+     * @param reusableWatts the released devices that could still be curtailed
+     * @param additionSurvivals by the step in which unused devices are added, the share of them that remain
+     * @param displacedFraction the share of the unused devices that another event curtails
+     * @param displacedMillis for how long it has done so, on average
+     */
+    public record Rotation(
+            double[] assignedSurvival,
+            double[] reusableWatts,
+            double[][] additionSurvivals,
+            double displacedFraction,
+            long displacedMillis) {}
+}

@@ -1,0 +1,192 @@
+package io.gridshed.core.plan;
+
+import io.gridshed.core.plan.PlanInputs.TypeInputs;
+import io.gridshed.core.plan.PlanRun.Policy;
+import io.gridshed.core.plan.proto.EventPlan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Answers every question about an event's future by simulating its rounds. Its cost does not depend on the device count. */
+public final class PlanSolver {
+    /** The shed is sustainable while it is at least this share of the target. */
+    public static final double SUSTAINABLE_FRACTION = 0.95;
+
+    /** Spare devices cover the model's error, and keep the control group large enough to control on. */
+    private static final double SPARE_FRACTION = 0.15;
+
+    private static final double UNMEASURED_SPARE_FRACTION = 0.25;
+    /** A difference between the measured and the simulated shed counts as far as it exceeds this many standard errors. */
+    private static final double CORRECTION_STANDARD_ERRORS = 2;
+
+    private static final int BISECTION_COUNT = 12;
+    private static final int MAXIMUM_HOUR_COUNT = 48;
+    private static final int SAMPLES_PER_HOUR = 48;
+
+    private final PlanInputs inputs;
+    private final PlanGrid grid;
+    private final List<TypeRun> initialTypes = new ArrayList<>();
+    private final double[] targetFractions;
+    private final double[] correctionWatts;
+    private final double unmeasuredFraction;
+    /** No step can shed more. */
+    private final double maximumWatts;
+
+    public PlanSolver(PlanInputs inputs) {
+        this.inputs = inputs;
+        grid = inputs.grid();
+        targetFractions = inputs.targetFractions();
+        double simulatedWatts = 0;
+        double assignedWatts = 0;
+        double loadWatts = 0;
+        double unmeasuredWatts = 0;
+        var remainingWatts = new double[grid.getStepCount()];
+        for (TypeInputs type : inputs.types()) {
+            var replay =
+                    TraceReplay.replayTrace(type.trace(), type.model().getResponse(), (double) inputs.hourMillis());
+            simulatedWatts +=
+                    replay.sheds().isEmpty() ? 0 : replay.sheds().getLast().getTotalWatts();
+            double peakShedRatio = findPeakShedRatio(type);
+            double typeAssignedWatts = peakShedRatio * replay.cohorts().getCurtailedRatedWatts();
+            assignedWatts += typeAssignedWatts;
+            Arrays.setAll(
+                    remainingWatts,
+                    step -> remainingWatts[step]
+                            + typeAssignedWatts * type.rotation().assignedSurvival()[step]);
+            double typeLoadWatts = typeAssignedWatts
+                    + peakShedRatio
+                            * (Arrays.stream(type.segmentWatts()).sum()
+                                    + type.rotation().reusableWatts()[0]
+                                    + type.lateWatts()[grid.eventStepCount() - 1]);
+            loadWatts += typeLoadWatts;
+            unmeasuredWatts += typeLoadWatts * computeUnmeasuredFraction(type);
+            initialTypes.add(new TypeRun(type, replay.cohorts(), grid, inputs.hourMillis()));
+        }
+        unmeasuredFraction = unmeasuredWatts / Math.max(1, loadWatts);
+        double differenceWatts = inputs.measuredWatts() - simulatedWatts;
+        double unexplainedWatts = Math.signum(differenceWatts)
+                * Math.max(0, Math.abs(differenceWatts) - CORRECTION_STANDARD_ERRORS * inputs.measurementErrorWatts());
+        // The unexplained shed belongs to the assigned devices, and ends as they leave.
+        double unexplainedRatio = unexplainedWatts / Math.max(1, assignedWatts);
+        correctionWatts = IntStream.range(0, grid.getStepCount())
+                .mapToDouble(step -> unexplainedRatio * remainingWatts[step] * grid.getUnrestoredFraction(step))
+                .toArray();
+        IntStream.range(0, grid.eventStepCount())
+                .filter(step -> targetFractions[step] == 0)
+                .findFirst()
+                .ifPresent(step -> Arrays.fill(correctionWatts, step, correctionWatts.length, 0));
+        maximumWatts = loadWatts + Math.max(0, unexplainedWatts);
+    }
+
+    /** Returns the plan for a peak target of {@code targetWatts}. */
+    public EventPlan.Builder createPlan(double targetWatts) {
+        var policy = new Policy(SPARE_FRACTION + UNMEASURED_SPARE_FRACTION * unmeasuredFraction, true);
+        double expectedWatts = findCapacityWatts(Policy.UNRESTRICTED, findUpperBoundWatts(targetWatts));
+        double sustainedWatts = findCapacityWatts(policy, expectedWatts);
+        double excessiveWatts = sustainedWatts + (1 - SUSTAINABLE_FRACTION) * expectedWatts;
+        var excessive = new PlanRun(inputs, initialTypes, policy, excessiveWatts);
+        var _ = countHeldSteps(excessive, excessiveWatts);
+        int heldStepCount = countHeldSteps(
+                new PlanRun(inputs, initialTypes, policy, targetWatts), SUSTAINABLE_FRACTION * targetWatts);
+        EventPlan.Builder plan = EventPlan.newBuilder()
+                .setStartMillis(grid.startMillis())
+                .setExpectedCapacityWatts(expectedWatts)
+                .setSustainedCapacityWatts(sustainedWatts)
+                .setIsCommandLimited(excessive.isCommandLimited())
+                .setSustainableUntilMillis(grid.getStartMillis(heldStepCount))
+                .setHasShortfall(heldStepCount < grid.eventStepCount())
+                .setUnmeasuredFraction(unmeasuredFraction);
+        var run = new PlanRun(inputs, initialTypes, policy, targetWatts);
+        for (int step = 0; step < grid.getStepCount(); step++) {
+            double stepTargetWatts = targetWatts * targetFractions[step];
+            float shedWatts = (float) run.runStep(step, stepTargetWatts, correctionWatts[step]);
+            int lastIndex = plan.getShedWattsCount() - 1;
+            boolean isInEvent = step < grid.eventStepCount();
+            if (isInEvent
+                    && step > 0
+                    && targetFractions[step] == targetFractions[step - 1]
+                    && shedWatts == plan.getShedWatts(lastIndex)) {
+                plan.setDurationMillis(lastIndex, plan.getDurationMillis(lastIndex) + grid.getDurationMillis(step));
+                continue;
+            }
+            plan.addDurationMillis(grid.getDurationMillis(step)).addShedWatts(shedWatts);
+            if (isInEvent) {
+                plan.addTargetWatts((float) stepTargetWatts);
+            }
+        }
+        return plan;
+    }
+
+    /** Returns the mean shed in each hour, or 0 if it is negative, if every device were commanded as early as possible. */
+    public List<Double> computeHourlyWatts() {
+        double unreachableWatts = 2 * maximumWatts + 1;
+        var run = new PlanRun(inputs, initialTypes, Policy.UNRESTRICTED, unreachableWatts);
+        double[] stepWatts = IntStream.range(0, grid.eventStepCount())
+                .mapToDouble(step -> run.runStep(step, unreachableWatts, correctionWatts[step]))
+                .toArray();
+        double hours = (double) (grid.endMillis() - grid.startMillis()) / inputs.hourMillis();
+        List<Double> hourlyWatts = new ArrayList<>();
+        for (int hour = 0; hour < Math.min(hours, MAXIMUM_HOUR_COUNT); hour++) {
+            double sumWatts = 0;
+            for (int sample = 0; sample < SAMPLES_PER_HOUR; sample++) {
+                double sampleHours = hour + Math.min(1, hours - hour) * (sample + 0.5) / SAMPLES_PER_HOUR;
+                sumWatts += stepWatts[(int) (sampleHours / hours * stepWatts.length)];
+            }
+            hourlyWatts.add(Math.max(0, sumWatts / SAMPLES_PER_HOUR));
+        }
+        return hourlyWatts;
+    }
+
+    /** Any target holds if all that remains of the schedule is 0. */
+    private double findUpperBoundWatts(double targetWatts) {
+        double highestFraction = Arrays.stream(targetFractions).max().orElseThrow();
+        return highestFraction == 0 ? Math.max(maximumWatts, targetWatts) : maximumWatts / highestFraction;
+    }
+
+    private double findCapacityWatts(Policy policy, double upperBoundWatts) {
+        double lowWatts = 0;
+        double highWatts = upperBoundWatts;
+        double trialWatts = upperBoundWatts;
+        for (int i = 0; i <= BISECTION_COUNT && lowWatts < highWatts; i++) {
+            if (countHeldSteps(new PlanRun(inputs, initialTypes, policy, trialWatts), trialWatts)
+                    == grid.eventStepCount()) {
+                lowWatts = trialWatts;
+            } else {
+                highWatts = trialWatts;
+            }
+            trialWatts = (lowWatts + highWatts) / 2;
+        }
+        return lowWatts;
+    }
+
+    /** Runs up to the first shortfall or the event's end, and returns the number of steps before it. */
+    private int countHeldSteps(PlanRun run, double peakWatts) {
+        for (int step = 0; step < grid.eventStepCount(); step++) {
+            var _ = run.runStep(step, peakWatts * targetFractions[step], correctionWatts[step]);
+            if (run.hasShortfall()) {
+                return step;
+            }
+        }
+        return grid.eventStepCount();
+    }
+
+    private double findPeakShedRatio(TypeInputs type) {
+        return type.model().getResponse().gain()
+                * IntStream.range(0, grid.eventStepCount())
+                        .mapToDouble(step -> type.forecast().getLoadRatio(grid.getMiddleMillis(step)))
+                        .max()
+                        .orElseThrow();
+    }
+
+    /** Returns the share of the remaining steps for which no event has measured the type. */
+    private double computeUnmeasuredFraction(TypeInputs type) {
+        long elapsedMillis = type.trace().isEmpty() ? 0 : type.trace().getLast().getElapsedMillis();
+        return (double) IntStream.range(0, grid.eventStepCount())
+                        .mapToLong(grid::getMiddleMillis)
+                        .filter(timeMillis ->
+                                !type.model().isMeasured(elapsedMillis + timeMillis - grid.startMillis(), timeMillis))
+                        .count()
+                / grid.eventStepCount();
+    }
+}

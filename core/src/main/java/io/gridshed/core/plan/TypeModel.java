@@ -1,0 +1,91 @@
+package io.gridshed.core.plan;
+
+import io.gridshed.core.plan.proto.ResponseTrace;
+import io.gridshed.core.plan.proto.TracePoint;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a region's events have shown about one device type. It is a function of their committed traces. Immutable. */
+public final class TypeModel {
+    /** A higher rate is a single incident, such as an imported list, and does not continue. */
+    private static final double MAXIMUM_OPT_OUTS_PER_HOUR = 0.3;
+
+    private static final double OPT_OUT_PRIOR_HOURS = 0.25;
+
+    private final List<WeightedTrace> traces;
+    private final ResponseFit.Result fit;
+    private final DailyProfile profile;
+    private final long measuredMillis;
+
+    private TypeModel(DeviceType type, List<WeightedTrace> traces, double hourMillis) {
+        this.traces = traces;
+        TypeResponse defaults = TypeResponse.getDefault(type);
+        var prior = new TypeResponse(
+                defaults.gain(),
+                defaults.storageHours(),
+                defaults.leakPerHour(),
+                defaults.recoveryRatio(),
+                defaults.minimumHeadroomRatio(),
+                defaults.paybackRatio(),
+                estimateOptOutsPerHour(traces, defaults.optOutsPerHour(), hourMillis),
+                defaults.uniformity());
+        fit = new ResponseFit(prior, traces, hourMillis).fitResponse();
+        profile = new DailyProfile(traces, hourMillis);
+        measuredMillis = traces.stream()
+                .mapToLong(WeightedTrace::getMeasuredMillis)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Returns the model that follows from {@code traces}, which is {@code previous} if that rests on the same points.
+     *
+     * @param hourMillis the length of an appliance hour
+     */
+    public static TypeModel fitModel(
+            DeviceType type, List<ResponseTrace> traces, long hourMillis, @Nullable TypeModel previous) {
+        List<WeightedTrace> selected = WeightedTrace.selectTraces(traces);
+        return previous != null && previous.traces.equals(selected)
+                ? previous
+                : new TypeModel(type, selected, (double) hourMillis);
+    }
+
+    public TypeResponse getResponse() {
+        return fit.response();
+    }
+
+    /** Returns the standard error of the response's gain, relative to it. */
+    public double getGainError() {
+        return fit.gainError();
+    }
+
+    /** Returns whether an event has measured this type for {@code elapsedMillis}, and its load at the time of day of {@code timeMillis}. */
+    boolean isMeasured(long elapsedMillis, long timeMillis) {
+        return elapsedMillis <= measuredMillis && profile.isMeasured(timeMillis);
+    }
+
+    /** Returns a forecast that starts from {@code loadRatio} at {@code originMillis}. */
+    public LoadForecast createForecast(long originMillis, double loadRatio) {
+        return profile.createForecast(originMillis, loadRatio);
+    }
+
+    private static double estimateOptOutsPerHour(List<WeightedTrace> traces, double priorPerHour, double hourMillis) {
+        double totalFraction = priorPerHour * OPT_OUT_PRIOR_HOURS;
+        double totalHours = OPT_OUT_PRIOR_HOURS;
+        for (WeightedTrace trace : traces) {
+            for (int i = 1; i < trace.points().size(); i++) {
+                TracePoint from = trace.points().get(i - 1);
+                TracePoint to = trace.points().get(i);
+                double curtailedWatts = (from.getCurtailedRatedWatts() + to.getCurtailedRatedWatts()) / 2;
+                if (curtailedWatts > 0) {
+                    double hours = (double) (to.getElapsedMillis() - from.getElapsedMillis()) / hourMillis;
+                    double fraction = (to.getOptedOutRatedWatts() - from.getOptedOutRatedWatts()) / curtailedWatts;
+                    totalFraction += trace.weight() * Math.min(MAXIMUM_OPT_OUTS_PER_HOUR * hours, fraction);
+                    totalHours += trace.weight() * hours;
+                }
+            }
+        }
+        return totalFraction / totalHours;
+    }
+}
