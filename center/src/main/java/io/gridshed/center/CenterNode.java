@@ -9,6 +9,7 @@ import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
+import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
@@ -67,6 +68,11 @@ public final class CenterNode {
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
+        for (RegionLink link : links.listLinks()) {
+            // Only the leader delivers, and it may be unable to call even its relays.
+            log.addLeaderDuty(
+                    "route-" + link.getRegion(), () -> link.getLastContact().isPresent() && !link.isCutOff());
+        }
         var clock = new CenterClock(context.timeSource(), links::listContacts);
         var replica = CenterReplica.createReplica(
                 stateMachine, log, clock, context.config().getRegionNames());
