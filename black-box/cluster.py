@@ -72,6 +72,7 @@ class Cluster:
         center_count: int,
         voter_count: int,
         non_voter_count: int,
+        zone_count: int,
         settings: Json,
         output_directory: str,
     ) -> None:
@@ -88,10 +89,11 @@ class Cluster:
         self.rules: dict[str, list[str]] = {}
         self.hosts: dict[str, str] = {}
         self.ports: dict[str, int] = {}
+        self.zones: dict[str, str | None] = {}
         self.node_ids: dict[str, list[str]] = {}
         self.voter_ids: dict[str, list[str]] = {}
         self.node_environments: dict[str, dict[str, str]] = {}
-        arguments = []
+        arguments = [f"--zones=zone-{index}" for index in range(zone_count)]
         for site_index, site in enumerate(["center", *regions]):
             count = center_count if site == "center" else voter_count
             hosts = [f"10.77.{site_index * 16 + index + 1}.2" for index in range(count + (site != "center") * non_voter_count)]
@@ -115,6 +117,7 @@ class Cluster:
         config_file.write_text(yaml.safe_dump(config))
         for index, node in enumerate(config["nodes"]):
             node_id, host = node["id"], node["host"]
+            self.zones[node_id] = node.get("zone")
             self.node_ids.setdefault(node["site"], []).append(node_id)
             if node["role"] == "voter":
                 self.voter_ids.setdefault(node["site"], []).append(node_id)

@@ -55,7 +55,11 @@ def run_site_faults(workload: Workload, site: str) -> None:
         node_id = leader_id if leader_id and ("leader" in action or generator.random() < 0.5) else generator.choice(node_ids)
         peer_ids = [other_id for other_id in node_ids if other_id != node_id]
         target_ids = node_ids if action.endswith("_site") else [node_id]
-        if len(cluster.voter_ids[site]) >= 5 and len(target_ids) == 1 and "disk" not in action and generator.random() < 0.4:
+        can_affect_peers = len(target_ids) == 1 and "disk" not in action
+        if cluster.zones[node_id] and can_affect_peers and generator.random() < 0.8:
+            target_ids = [other_id for other_id in node_ids if cluster.zones[other_id] == cluster.zones[node_id]]
+            peer_ids = [other_id for other_id in node_ids if other_id not in target_ids]
+        elif len(cluster.voter_ids[site]) >= 5 and can_affect_peers and generator.random() < 0.4:
             target_ids = [node_id, peer_ids.pop(generator.randrange(len(peer_ids)))]
         rules, condition = [], generator.choice(["", "ct direction original"])
         if action == "isolate_node":

@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--center-count", type=int, default=3, help="a site of fewer than 3 nodes gets only faults of the whole site")
     add_option("--voter-count", type=int, default=3, help="per region")
     add_option("--non-voter-count", type=int, default=0, help="per region")
+    add_option("--zone-count", type=int, default=0, help="most faults of a node then affect its whole zone")
     add_option("--request-rate", type=float, default=3.0, help="operator requests per second")
     add_option("--local-fraction", type=float, default=0.25, help="of the requests, to a region's own API")
     add_option("--no-faults", action="store_true", help="injects no fault into servers")
@@ -68,6 +69,7 @@ def record_history(options: argparse.Namespace, output_directory: str) -> None:
         options.center_count,
         options.voter_count,
         options.non_voter_count,
+        options.zone_count,
         SETTINGS,
         output_directory,
     )

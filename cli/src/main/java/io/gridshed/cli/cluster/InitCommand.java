@@ -51,6 +51,12 @@ final class InitCommand implements Callable<Integer> {
         }
         archive.initializeCluster(directory, config);
         command.commandLine().getOut().println("Wrote " + directory.configFile());
+        for (String site : config.getSiteNames()) {
+            command.commandLine()
+                    .getOut()
+                    .println(FaultTolerance.computeTolerance(config.getVoters(site), _ -> true)
+                            .formatSummary(site));
+        }
         return ExitStatus.SUCCESS;
     }
 }

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
@@ -11,6 +12,7 @@ import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -55,6 +57,12 @@ final class ServerFaults {
                 context.parameters().serverFaultGapMicros(),
                 () -> random.chooseItem(faults)
                         .accept(random.chooseItem(cluster.getConfig().getSiteNames())));
+        if (!context.parameters().listZones().isEmpty()) {
+            context.repeatDuringFaults(
+                    random.nextLong(20 * EventQueue.SECOND),
+                    2 * context.parameters().serverFaultGapMicros(),
+                    this::failZone);
+        }
         context.repeatDuringFaults(
                 0, 5 * EventQueue.SECOND, () -> saveDiskBackups(random.chooseItem(cluster.listServers())));
     }
@@ -105,6 +113,31 @@ final class ServerFaults {
         blockLinks(List.of(server), others, context.getMaxOutageMicros());
         if (!server.host.getSite().equals(ClusterConfig.CENTER) && random.nextBoolean()) {
             homeFaults.restrictHomesToNode(server.host.getId());
+        }
+    }
+
+    /** Crashes, pauses or cuts off a zone of one site or of all. A cut-off zone still reaches its devices. */
+    private void failZone() {
+        ClusterConfig config = cluster.getConfig();
+        NodeConfig member = config.getNode(
+                chooseServer(random.chooseItem(config.getSiteNames())).host.getId());
+        List<SimulatedServer<?>> servers = (random.nextBoolean()
+                        ? cluster.listServers()
+                        : cluster.getSite(member.site()))
+                .stream()
+                        .filter(server -> Objects.equals(
+                                config.getNode(server.host.getId()).zone(), member.zone()))
+                        .toList();
+        switch (random.nextInt(3)) {
+            case 0 -> servers.forEach(this::crashServer);
+            case 1 -> servers.forEach(this::pauseServer);
+            default ->
+                blockLinks(
+                        servers,
+                        cluster.listServers().stream()
+                                .filter(server -> !servers.contains(server))
+                                .toList(),
+                        context.getMaxOutageMicros());
         }
     }
 

@@ -49,6 +49,7 @@ final class SimulatedConfiguration {
                                 .toList(),
                         nodes,
                         Map.of())
+                .withZones(parameters.listZones())
                 .withSettings(
                         "center",
                         parameters.answersPendingEarly()

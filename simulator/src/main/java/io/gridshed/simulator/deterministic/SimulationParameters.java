@@ -4,6 +4,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.SeededRandom;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The sizes and fault rates that a seed selects. A mean gap is the mean time between two occurrences.
@@ -44,7 +45,7 @@ record SimulationParameters(
         long gapUnitMicros = (isLong ? 5 : 1) * EventQueue.SECOND;
         return new SimulationParameters(
                 isLong ? 12 : random.nextInt(12, 41),
-                random.drawBoolean(0.1) ? 5 : 3,
+                drawCellNodeCount(random),
                 (isLong ? 1200 : random.nextLong(100, 240)) * EventQueue.SECOND,
                 (int) random.drawLogUniform(15, 300),
                 random.drawLogUniform(200, 30 * EventQueue.MILLISECOND),
@@ -64,6 +65,11 @@ record SimulationParameters(
                 random.drawBoolean(0.3));
     }
 
+    /** A cell of six voters has three zones, and the center then has a node in each. */
+    List<String> listZones() {
+        return cellNodeCount == 6 ? List.of("a", "b", "c") : List.of();
+    }
+
     /** Minimum on and off times shrink to seconds, so that short events release and add devices again. */
     DispatchSettings createDispatchSettings() {
         return DispatchSettings.DEFAULT.scaleByTimeFactor(20).withRoundInterval(roundInterval);
@@ -72,5 +78,10 @@ record SimulationParameters(
     /** Random rounds commit no design, which the verifier needs. */
     boolean hasResults() {
         return !hasRandomRounds;
+    }
+
+    private static int drawCellNodeCount(SeededRandom random) {
+        double quantile = random.nextDouble();
+        return quantile < 0.1 ? 5 : quantile < 0.18 ? 6 : 3;
     }
 }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Draws ordinary timeline steps from a seed. Each site has its own sequence of faults, as does the fleet, so faults in
@@ -62,7 +63,28 @@ final class RandomFaultSchedule {
 
     private void addSiteFaults(String site, int voterCount) {
         String diskFaultNodeId = site + "-" + random.nextInt(1, voterCount + 1);
-        addSequence((startSeconds, endSeconds) -> addSiteFault(site, diskFaultNodeId, startSeconds, endSeconds));
+        addSequence((startSeconds, endSeconds) -> {
+            if (scenario.cluster().zoneCount() > 1 && random.nextInt(3) > 0) {
+                addZoneFault(site, startSeconds, endSeconds);
+            } else {
+                addSiteFault(site, diskFaultNodeId, startSeconds, endSeconds);
+            }
+        });
+    }
+
+    private void addZoneFault(String site, double startSeconds, double endSeconds) {
+        List<String> otherZones = new ArrayList<>(scenario.cluster().listZones());
+        Map<String, String> zone = Map.of("site", site, "zone", otherZones.remove(random.nextInt(otherZones.size())));
+        String name = "fault-" + steps.size();
+        double durationSeconds = roundToMillis(endSeconds - startSeconds);
+        Stream<Map<String, String>> peers = otherZones.stream().map(other -> Map.of("site", site, "zone", other));
+        switch (random.nextInt(5)) {
+            case 0 -> addOutage(name, startSeconds, endSeconds, zone, "intact");
+            case 1 -> addPause(name, startSeconds, endSeconds, zone);
+            case 2 -> peers.forEach(peer -> addPartition(startSeconds, durationSeconds, zone, peer, "both"));
+            case 3 -> peers.forEach(peer -> addPartition(startSeconds, durationSeconds, zone, peer, "one_way"));
+            default -> peers.forEach(peer -> addPartition(startSeconds, durationSeconds, peer, zone, "one_way"));
+        }
     }
 
     private void addSiteFault(String site, String diskFaultNodeId, double startSeconds, double endSeconds) {
@@ -78,25 +100,11 @@ final class RandomFaultSchedule {
             case 2 ->
                 addOutage(
                         name, startSeconds, endSeconds, Map.of("node", diskFaultNodeId), chooseOption("empty", "old"));
-            case 3 -> {
-                addStep(startSeconds, ServerStep.PAUSE, Map.of("servers", oneNode, "save_as", name));
-                addStep(endSeconds, ServerStep.RESUME, Map.of("servers", name));
-            }
+            case 3 -> addPause(name, startSeconds, endSeconds, oneNode);
             case 4, 5, 6 -> {
                 List<Map<String, String>> sides = chooseOption(List.of(
                         List.of(oneNode, wholeSite), List.of(wholeSite, oneNode), List.of(wholeSite, otherSite)));
-                addStep(
-                        startSeconds,
-                        ServerStep.PARTITION_LINK,
-                        Map.of(
-                                "from",
-                                sides.getFirst(),
-                                "to",
-                                sides.getLast(),
-                                "direction",
-                                direction,
-                                "duration_s",
-                                durationSeconds));
+                addPartition(startSeconds, durationSeconds, sides.getFirst(), sides.getLast(), direction);
             }
             case 7 ->
                 addStep(
@@ -127,6 +135,19 @@ final class RandomFaultSchedule {
     private void addOutage(String name, double startSeconds, double endSeconds, Object servers, String disk) {
         addStep(startSeconds, ServerStep.CUT_POWER, Map.of("servers", servers, "save_as", name));
         addStep(endSeconds, ServerStep.RESTART, Map.of("servers", name, "disk", disk));
+    }
+
+    private void addPause(String name, double startSeconds, double endSeconds, Object servers) {
+        addStep(startSeconds, ServerStep.PAUSE, Map.of("servers", servers, "save_as", name));
+        addStep(endSeconds, ServerStep.RESUME, Map.of("servers", name));
+    }
+
+    private void addPartition(
+            double startSeconds, double durationSeconds, Object sources, Object destinations, String direction) {
+        addStep(
+                startSeconds,
+                ServerStep.PARTITION_LINK,
+                Map.of("from", sources, "to", destinations, "direction", direction, "duration_s", durationSeconds));
     }
 
     private void addFleetFault(double startSeconds, double endSeconds) {
