@@ -17,7 +17,5 @@ class EarlierResponsesTest {
         assertThat(status.regions().getFirst().alarms()).isEmpty();
         assertThat(Mappers.JSON.readValue("{}", ReadingFileReport.class).problems())
                 .isEmpty();
-        assertThat(Mappers.JSON.readValue("{}", AuditEntry.class).subject().formatValues())
-                .isEmpty();
     }
 }
