@@ -1,5 +1,6 @@
 package io.gridshed.cli.process;
 
+import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
@@ -11,6 +12,9 @@ import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,6 +32,8 @@ import java.util.stream.Collectors;
 public final class ClusterMonitor implements AutoCloseable {
     /** Fifteen JVMs that share two cores need about a minute to start. */
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final int LOG_TAIL_BYTES = 2000;
 
     private final ClusterConfig config;
     private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
@@ -76,8 +82,9 @@ public final class ClusterMonitor implements AutoCloseable {
             Polling.waitUntil(START_TIMEOUT, () -> findStoppedNode(processes).isPresent() || isReady(node.id()));
             Optional<String> stoppedNodeId = findStoppedNode(processes);
             if (stoppedNodeId.isPresent()) {
-                throw new IOException("Node %s stopped while starting. See %s"
-                        .formatted(stoppedNodeId.get(), processes.getLogFile(stoppedNodeId.get())));
+                Path logFile = processes.getLogFile(stoppedNodeId.get());
+                throw new IOException("Node %s stopped while starting. See %s, which ends with:%n%s"
+                        .formatted(stoppedNodeId.get(), logFile, readLogTail(logFile)));
             }
             if (!Polling.waitUntil(Duration.ofSeconds(30), () -> isReady(node.id()))) {
                 throw new IOException("Node %s is not ready after %d s. See %s"
@@ -92,6 +99,13 @@ public final class ClusterMonitor implements AutoCloseable {
     @Override
     public void close() {
         clients.values().forEach(OperatorClient::close);
+    }
+
+    private static String readLogTail(Path logFile) throws IOException {
+        return MoreFiles.asByteSource(logFile)
+                .slice(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES), LOG_TAIL_BYTES)
+                .asCharSource(StandardCharsets.UTF_8)
+                .read();
     }
 
     private boolean isReady(String nodeId) {
