@@ -1,4 +1,4 @@
-"""Runs random events, moves, removals, outages of devices and faults of nodes on real processes, and checks the payments.
+"""Runs random events, moves, removals, imports, outages of devices and faults of nodes on real processes, and checks the payments.
 
 Usage: SEED=1 python3 fault-tests/random_credit.py ./gridshed
 
@@ -6,27 +6,22 @@ DURATION_S sets the length of the history. The exit status is 0 if all checks ho
 """
 
 import csv
-import io
+import math
 import os
 import random
 import signal
 import subprocess
 import sys
 import time
-from collections import Counter, defaultdict
-from datetime import datetime, timezone
+from collections import Counter
+from datetime import datetime
 
 from harness import READING_INTERVAL_S, Cluster, report_check, require_condition, run_test, wait_until
-from mqtt_fleet import POWER_W, Device
+from mqtt_fleet import POWER_W
+from payments import check_credits, connect_devices, format_time, request_results, send_readings, wait_for_empty_outboxes
 
 DEVICES_PER_REGION = 60
 STATUS_PROBABILITY = 0.6
-# A device's clock bounds make it start and end up to this much off the commanded times.
-MIN_CURTAILED_S = 2
-
-
-def format_time(unix_s):
-    return datetime.fromtimestamp(unix_s, timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
 class RandomHistory:
@@ -38,13 +33,9 @@ class RandomHistory:
         self.region_by_device_id = {
             f"{region}{index:03}": region for region in cluster.regions for index in range(DEVICES_PER_REGION)
         }
-        cluster.import_devices([(device_id, region, "H-" + device_id) for device_id, region in self.region_by_device_id.items()])
-        export = cluster.send_request("POST", "/v1/credential-exports", {"device_ids": list(self.region_by_device_id)})
-        self.devices = [
-            Device(cluster, row["device_id"], row["key"], row["region"], self.generator.random() < STATUS_PROBABILITY)
-            for row in csv.DictReader(io.StringIO(export["text"]))
-        ]
-        require_condition(wait_until(lambda: all(device.clock for device in self.devices), 90), "The devices did not sync")
+        self.removed_ids = []
+        self.moves = []  # Tuples (device_id, epoch, effective_time).
+        self.devices = connect_devices(cluster, self.region_by_device_id, lambda: self.generator.random() < STATUS_PROBABILITY)
 
     def run_steps(self, duration_s):
         weights = {
@@ -54,6 +45,8 @@ class RandomHistory:
             self.move_devices: 3,
             self.move_behind_paused_node: 1,
             self.remove_devices: 1,
+            self.enroll_removed_devices: 1,
+            self.import_offline_readings: 3,
             self.restart_node: 1,
             self.toggle_links: 7,
         }
@@ -96,6 +89,10 @@ class RandomHistory:
         self.cluster.send_request("POST", "/v1/device-moves", {"device_ids": device_ids, "destination_region": destination})
         self.region_by_device_id.update(dict.fromkeys(device_ids, destination))
         self.moved_ids.update(device_ids)
+        for device_id in device_ids:
+            live = self.cluster.send_request("GET", f"/v1/devices/{device_id}").get("live", {})
+            if "effective_at" in live:
+                self.moves.append((device_id, live["epoch"], datetime.fromisoformat(live["effective_at"]).timestamp()))
 
     def move_behind_paused_node(self):
         source = self.generator.choice(self.cluster.regions)
@@ -110,6 +107,30 @@ class RandomHistory:
         self.cluster.send_request("POST", "/v1/device-removals", {"device_ids": device_ids})
         for device_id in device_ids:
             del self.region_by_device_id[device_id]
+        self.removed_ids += device_ids
+
+    def enroll_removed_devices(self):
+        regions = {device_id: self.generator.choice(self.cluster.regions) for device_id in self.removed_ids}
+        if regions:
+            self.cluster.import_devices([(device_id, region, "H-" + device_id) for device_id, region in regions.items()])
+        self.region_by_device_id.update(regions)
+        self.moved_ids.update(regions)
+        self.removed_ids = []
+
+    def import_offline_readings(self):
+        self.import_readings([device for device in self.devices if not device.is_online and self.generator.random() < 0.5])
+
+    def import_readings(self, devices):
+        """Imports what the devices have yet to upload, in random order and files. Returns whether every file was acknowledged."""
+        rows = [
+            (device.device_id, start, READING_INTERVAL_S, energy_wh)
+            for device in devices
+            for start, energy_wh in dict(device.buffered_readings).items()
+        ]
+        self.generator.shuffle(rows)
+        file_count = min(len(rows), self.generator.randint(1, 4))
+        reports = [send_readings(self.cluster, rows[index::file_count]) for index in range(file_count)]
+        return all(report.get("outcome") == "acknowledged" for report in reports)
 
     def restart_node(self):
         node_id = self.generator.choice(self.cluster.node_ids[self.generator.choice(self.cluster.regions)])
@@ -122,11 +143,17 @@ class RandomHistory:
             device.is_online = not device.is_online or self.generator.random() < 0.4
 
     def finish_history(self):
-        """Cancels all events, and returns once each enrolled device has uploaded its readings and the regions have forwarded them."""
+        """Cancels all events, and imports the readings of the offline devices. Returns when the outboxes are empty."""
         require_condition(
             wait_until(lambda: self.cluster.send_request("POST", "/v1/cancel-all", {}).get("outcome") == "acknowledged", 60),
             "cancel-all failed",
         )
+        time.sleep(2 * READING_INTERVAL_S)
+        require_condition(wait_until(lambda: self.import_readings(self.devices), 60), "The last import failed")
+        wait_for_empty_outboxes(self.cluster)
+
+    def upload_readings(self):
+        """Returns once each enrolled device has uploaded its readings and the regions have forwarded them."""
         end_time = time.time()
         enrolled = [device for device in self.devices if device.device_id in self.region_by_device_id]
         for device in enrolled:
@@ -140,86 +167,39 @@ class RandomHistory:
         )
         for device in self.devices:
             device.stop_device()
-        time.sleep(READING_INTERVAL_S)
+        wait_for_empty_outboxes(self.cluster)
 
 
-def request_results(cluster, event_ids):
-    """Returns a tuple (manifest, treated rows with the offsets of their readings) for the newest version of each event in each region."""
-    versions = []
-    for event_id in event_ids:
-        response = cluster.send_request("POST", f"/v1/events/{event_id}/results", {})
-        require_condition(response["http_status"] == 200 and not response.get("stale_regions"), f"No result: {response}")
-        for manifest in (item["manifest"] for item in response["regions"]):
-            rows = []
-            for page in range(manifest["page_count"]):
-                path = f"/v1/events/{event_id}/results/regions/{manifest['region']}/versions/{manifest['version']}/pages/{page}/evidence"
-                evidence = cluster.send_request("GET", path)
-                rows += [
-                    {**row, "offsets": readings["interval_offsets"]}
-                    for row, readings in zip(evidence["rows"], evidence["readings"])
-                ]
-            versions.append((manifest, [row for row in rows if row["participant"]["treated"]]))
-    return versions
+def check_effective_times(history):
+    devices = {device.device_id: device for device in history.devices}
+    violations = []
+    for device_id, epoch, effective_time in history.moves:
+        adoption_time = min(
+            (applied_time for applied_time, number in devices[device_id].applied_numbers if number[0] >= epoch), default=math.inf
+        )
+        violations += [
+            f"{device_id=} obeyed {event_id=} from {begin=} to {end=}, across or on the wrong side of {effective_time=}"
+            for begin, end, event_id in devices[device_id].curtailed_periods
+            if (begin < effective_time if begin >= adoption_time else end > effective_time)
+        ]
+    report_check(history.cluster, "effective_at separates the curtailments of the two regions", len(history.moves), violations)
 
 
-def check_credits(history, versions):
-    owners, spans = defaultdict(list), defaultdict(set)
-    for manifest, rows in versions:
-        parameters = manifest["parameters"]
-        start, end = (int(datetime.fromisoformat(parameters[name]).timestamp()) for name in ("window_start", "window_end"))
-        window_count, ramps = (end - start) // READING_INTERVAL_S, parameters["event"]
-        for row in rows:
-            device_id, excluded = row["participant"]["device_id"], row["participant"]["excluded_intervals"]
-            for offset in range(-ramps["ramp_in_interval_count"], window_count + ramps["ramp_out_interval_count"]):
-                key = device_id, start + offset * READING_INTERVAL_S
-                spans[key].add(manifest["event_id"])
-                if offset in row["offsets"] and not any(part["start"] <= offset < part["end"] for part in excluded):
-                    owners[key].append(
-                        (manifest["event_id"], manifest["region"], "window" if 0 <= offset < window_count else "ramp")
-                    )
-    report_check(
-        history.cluster,
-        "no interval counts twice",
-        len(owners),
-        [f"{key} {value}" for key, value in owners.items() if len(value) > 1],
+def check_equal_payments(cluster, imported_versions, uploaded_versions):
+    imported, uploaded = (
+        {
+            (manifest["event_id"], manifest["region"], row["participant"]["device_id"]): row["shed_wh"]
+            for manifest, rows in versions
+            for row in rows
+        }
+        for versions in (imported_versions, uploaded_versions)
     )
-
-    outcomes, violations = Counter(), []
-    for device in history.devices:
-        for start in device.acknowledged_readings:
-            key = device.device_id, start
-            obeyed_ids = {
-                event_id
-                for begin, end, event_id in device.curtailed_periods
-                if min(end, start + READING_INTERVAL_S) - max(begin, start) >= MIN_CURTAILED_S
-            }
-            if not obeyed_ids:
-                continue
-            # An offline device obeys an event beyond its end, for which no event pays.
-            outcome = owners[key][0][2] if owners[key] else "uncredited" if obeyed_ids & spans[key] else "after_event"
-            outcomes[outcome, "moved" if device.device_id in history.moved_ids else "unmoved"] += 1
-            if outcome == "uncredited":
-                periods = [
-                    (round(begin - start), round(end - start), event_id) for begin, end, event_id in device.curtailed_periods
-                ]
-                rows = [
-                    (
-                        manifest["event_id"],
-                        manifest["region"],
-                        manifest["parameters"]["window_start"],
-                        row["participant"]["commands"],
-                    )
-                    for manifest, rows in versions
-                    for row in rows
-                    if row["participant"]["device_id"] == device.device_id
-                ]
-                violations.append(
-                    f"device_id={device.device_id} start={format_time(start)} sends_status={device.sends_status} {periods=} {rows=}"
-                )
-    print("Curtailed intervals:", dict(outcomes))
-    report_check(
-        history.cluster, "each curtailed interval of an event counts in a window or a ramp", outcomes.total(), violations
-    )
+    violations = [
+        f"{key} imported_wh={imported.get(key)} uploaded_wh={uploaded.get(key)}"
+        for key in {*imported, *uploaded}
+        if imported.get(key) != uploaded.get(key)
+    ]
+    report_check(cluster, "imported readings give the payments of their uploads", len(uploaded), violations)
 
 
 def check_statement(cluster, versions):
@@ -270,8 +250,12 @@ def test_random_history(cluster):
     time.sleep(READING_INTERVAL_S)
     history.run_steps(int(os.environ.get("DURATION_S", 150)))
     history.finish_history()
+    imported_versions = request_results(cluster, history.event_ids)
+    history.upload_readings()
     versions = request_results(cluster, history.event_ids)
-    check_credits(history, versions)
+    check_credits(cluster, history.devices, history.moved_ids, versions)
+    check_equal_payments(cluster, imported_versions, versions)
+    check_effective_times(history)
     check_statement(cluster, versions)
     check_audits(cluster, history.event_ids[:2])
 

@@ -111,6 +111,7 @@ function renderLiveState(context, device, live) {
     ],
     ["Last reported power", live.power_kw !== undefined && `${formatNumber(live.power_kw, 3)} kW`],
     ["Opted out at the device", live.is_opted_out_locally ? "Yes" : "No"],
+    ["Move effective at", live.effective_at && timeZone.formatDateTime(live.effective_at)],
     ["Events this season", formatNumber(live.season_event_count)],
   ]);
 }

@@ -67,6 +67,7 @@ final class ShowCommand extends OperatorCommand {
                 .addField("Last heard", live.lastHeard() == null ? "never" : live.lastHeard())
                 .addField("Power (kW)", live.powerKw())
                 .addField("Opted out at home", live.isOptedOutLocally())
+                .addField("Move effective at", live.effectiveAt())
                 .addField("Events this season", live.seasonEventCount())
                 .addField("History missing from", live.missingHistoryRegions());
         addExemptions(fields, live.exemptions());

@@ -44,6 +44,7 @@ abstract class ReadingFileCommand extends UploadCommand {
                 report.impossibleCount());
         TextTable.ofFields()
                 .addField("Estimates among them", report.estimatedCount() == 0 ? null : report.estimatedCount())
+                .addField("Unowned rows", report.unownedCount() == 0 ? null : report.unownedCount())
                 .addField("Missing in the file", report.missingCount() == 0 ? null : report.missingCount())
                 .addField("Skipped rows", report.skippedCount() == 0 ? null : report.skippedCount())
                 .addField("Ignored columns", report.ignoredColumns())

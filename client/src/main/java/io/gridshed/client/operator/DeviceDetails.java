@@ -74,6 +74,7 @@ public record DeviceDetails(
      * @param exemptions absent if the caller may not read them
      * @param commands the device's curtailments and releases, oldest first
      * @param missingHistoryRegions former regions of the device whose commands are not in {@code commands}
+     * @param effectiveAt of the move or re-enrollment that brought the device; no event selects it earlier
      * @param curtailment what the device is doing, which may differ from the desired state; absent in normal operation
      */
     public record Live(
@@ -90,6 +91,7 @@ public record DeviceDetails(
             int seasonEventCount,
             List<Command> commands,
             List<String> missingHistoryRegions,
+            @Nullable Instant effectiveAt,
             @Nullable Curtailment curtailment) {
 
         private Live redactFor(Role role) {
@@ -109,6 +111,7 @@ public record DeviceDetails(
                     seasonEventCount,
                     commands.stream().map(command -> command.redactFor(role)).toList(),
                     missingHistoryRegions,
+                    effectiveAt,
                     curtailment);
         }
     }

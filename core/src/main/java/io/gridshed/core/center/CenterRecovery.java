@@ -106,6 +106,7 @@ final class CenterRecovery {
         appliedItems.forEach(this::completeUnrecordedReleases);
         cells.forEach(cell -> raiseEpoch(cell.region()));
         cells.forEach(this::mergeDepartures);
+        cells.forEach(cell -> deviceRecovery.sendOwnershipLists(cell.region()));
         mergeRestrictions(allCells);
         allCells.forEach(this::mergePolicies);
         appliedItems.forEach(this::resendProtections);

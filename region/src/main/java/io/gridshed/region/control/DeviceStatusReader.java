@@ -68,6 +68,7 @@ public final class DeviceStatusReader {
                 .addAllRestrictions(state.findRestrictions(deviceIndex))
                 .setSeasonEventCount(registry.getSeasonEventCount(deviceIndex))
                 .addAllCommands(findCommands(deviceIndex))
+                .setOwnershipStartMillis(registry.getOwnershipStartMillis(deviceIndex))
                 .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
         Optional<DeviceCurtailment> known =
                 findCurtailment(deviceIndex, observation, desired, status.getCommandsList(), nowMillis);

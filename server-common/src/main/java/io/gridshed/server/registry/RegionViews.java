@@ -260,6 +260,7 @@ public final class RegionViews {
                         .map(RegionViews::describeCommand)
                         .toList(),
                 status.getFormerRegionsList(),
+                toInstant(status.getIsOwned() ? status.getOwnershipStartMillis() : 0),
                 status.hasCurtailment() ? describeCurtailment(status.getCurtailment()) : null);
     }
 

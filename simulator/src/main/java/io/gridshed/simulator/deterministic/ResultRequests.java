@@ -54,12 +54,12 @@ final class ResultRequests extends RequestSource {
                 });
     }
 
-    /** Imports what the devices that never left a region have uploaded, so that a rebuilt cell gets it again. */
+    /** Imports what the present and former devices of a region have uploaded, so that a rebuilt cell gets it again. */
     void importReadings() {
         Set<String> regions = Set.of(random.chooseItem(SimulatedCluster.REGIONS));
         var file = new StringBuilder(FILE_HEADER);
         model.readings.getUploads().forEach((key, upload) -> {
-            if (model.registry.findRegions(key.deviceId()).equals(regions)) {
+            if (model.registry.findRegions(key.deviceId()).containsAll(regions)) {
                 file.append(formatRow(key, upload.wattHours()));
             }
         });

@@ -114,6 +114,7 @@ public final class Simulation {
         if (isConverged) {
             checker.compareReplicas(root.resolve("final"));
             new DeviceComparison(dependencies).compareDevices();
+            new OwnershipChecker(context, cluster).checkCurtailments();
             workload.events.compareEnds();
             awaitCompletion(checker::findOperatorWork);
             if (context.parameters().hasResults()) {

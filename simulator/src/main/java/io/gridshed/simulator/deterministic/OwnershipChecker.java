@@ -1,0 +1,36 @@
+package io.gridshed.simulator.deterministic;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.simulator.check.Promise;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.DeviceLogRow;
+
+/** Checks that each curtailment that a device has carried out lies in the ownership period under which it was commanded. */
+record OwnershipChecker(SimulationContext context, SimulatedCluster cluster) {
+    void checkCurtailments() {
+        DeviceDirectory directory = cluster.readCenterState(CenterState::getDirectory);
+        for (Object entry : context.history().getEntries()) {
+            if (entry instanceof DeviceLogRow row
+                    && (row.kind() == DeviceLogKind.CURTAILMENT_STARTED
+                            || row.kind() == DeviceLogKind.CURTAILMENT_ENDED)) {
+                checkRow(row, directory.getOwnershipPeriods(directory.findDeviceIndex(row.deviceId())));
+            }
+        }
+    }
+
+    private void checkRow(DeviceLogRow row, OwnershipPeriods periods) {
+        long epoch = requireNonNull(row.command()).epoch();
+        long timeMillis = row.timeMicros() / 1000;
+        // A region's time may be ahead of the reference clock.
+        boolean isInPeriod = periods.list().getPeriodsList().stream()
+                .allMatch(period -> period.getEpoch() <= epoch
+                        ? period.getStartMillis() <= timeMillis + ControlTiming.MAX_SERVER_SKEW.toMillis()
+                        : timeMillis <= period.getStartMillis());
+        context.observer().checkModelCase(Promise.P7, isInPeriod, () -> row + " is outside its period in " + periods);
+    }
+}
