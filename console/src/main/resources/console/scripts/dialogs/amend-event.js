@@ -3,8 +3,10 @@
 import { encodePath } from "../core/api.js";
 import { formatEstimate, formatEventCount, formatTarget, sumValues } from "../core/format.js";
 import { getRampInStartMillis } from "../model/event-schedule.js";
+import { parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
+import { renderSteps, renderStepsField } from "../views/event-steps.js";
 import { MAX_DURATION_MINUTES, RAMP_INPUT, renderField, TARGET_INPUT, TIME_INPUT } from "../views/forms.js";
 import { openFormDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
@@ -38,7 +40,12 @@ export function openAmendDialog(context, resource) {
       // A control follows its `value` attribute until the operator edits it.
       const present = getFieldValues(getStatus(), timeZone);
       return [
-        renderField("Target (MW)", { ...TARGET_INPUT, name: "target", value: present.target }),
+        renderField(
+          "Target (MW)",
+          { ...TARGET_INPUT, min: Math.min(TARGET_INPUT.min, present.target), name: "target", value: present.target },
+          event.steps && "Of the present step or, in a pause, of the next.",
+        ),
+        renderStepsField("New steps", "They replace the target from the first one on."),
         canAmendStart &&
           renderField(
             `Start (${timeZone.id})`,
@@ -57,6 +64,13 @@ export function openAmendDialog(context, resource) {
     onSubmit: async (values) => {
       const request = createRequest(values, getFieldValues(getStatus(), timeZone), timeZone);
       const { status } = await resource.fetchCurrentValue();
+      const stepsText = values.getText("steps");
+      if (stepsText) {
+        const referenceMillis = Math.max(context.getNowMillis(), Date.parse(status.event.start));
+        request.steps = parseSteps(stepsText, timeZone, new Date(referenceMillis).toISOString());
+        // The API would otherwise take a last step of 0 for the end.
+        request.end ??= status.event.end;
+      }
       if (request.start && Date.parse(request.start) < context.getNowMillis() - MAX_START_AGE_MILLIS) {
         throw new RangeError(`The start (${request.start}) has passed. To start now, enter the present time.`);
       }
@@ -102,7 +116,7 @@ function createRequest(values, present, timeZone) {
     restore_window_s: values.getNumber("window") === present.window ? undefined : values.getSeconds("window"),
     command_limit_percent: getChangedNumber("limit"),
   };
-  if (Object.values(request).every((value) => value === undefined)) {
+  if (!values.getText("steps") && Object.values(request).every((value) => value === undefined)) {
     throw new Error("The event already has these values.");
   }
   return request;
@@ -181,12 +195,13 @@ async function createChange(context, resource, status, request) {
 function renderAmendment(context, status, request, previewedHomeCount) {
   const { event, command_limit_percent: limitPercent } = status;
   const targetMw = request.target_mw ?? event.target_mw;
+  const targetRatio = event.target_mw > 0 ? targetMw / event.target_mw : 1;
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
-  const expectedHomeCount = homeCount > 0 ? (homeCount * targetMw) / event.target_mw : previewedHomeCount;
+  const expectedHomeCount = homeCount > 0 ? homeCount * targetRatio : previewedHomeCount;
   const unreachableRegions = status.unreachable_regions.join(", ");
   const closedRegions = listClosedRegions(status);
   const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
-  const openMw = (sumValues(openRegions, (region) => event.shares_mw[region]) * targetMw) / event.target_mw;
+  const openMw = sumValues(openRegions, (region) => event.shares_mw[region]) * targetRatio;
   return [
     renderFigures([
       ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
@@ -198,6 +213,7 @@ function renderAmendment(context, status, request, previewedHomeCount) {
       ["Limit on commanded load", `${request.command_limit_percent ?? limitPercent}%`, `now ${limitPercent}%`],
     ]),
     renderEventTimes(context, openRegions, computeTimes(event, request)),
+    request.steps && renderSteps(request.steps, context.getEventTimeZone(event)),
     closedRegions.length > 0 &&
       renderCallout(
         "critical",

@@ -13,6 +13,7 @@ import {
 import { createAddress } from "../core/navigation.js";
 import { isDispatching } from "../model/round-history.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
+import { renderSteps } from "../views/event-steps.js";
 import { openChangeDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
@@ -31,7 +32,7 @@ export function openCreateDialog(context, request, preview) {
   /** @type {string | undefined} absent after a refusal, which has already reported the change */
   let reviewedRegions = listRegions(shownPreview).join();
   openChangeDialog(context, {
-    title: `Shed ${formatTarget(request.target_mw)}?`,
+    title: `Shed ${formatTarget(shownPreview.target_mw)}?`,
     renderDetails: () =>
       renderResource(preview, (value) => {
         const submission = context.submissions.findSubmission(intent);
@@ -45,7 +46,7 @@ export function openCreateDialog(context, request, preview) {
             : renderDuplicateWarning(context, request),
         ];
       }),
-    confirmLabel: `Dispatch ${formatTarget(request.target_mw)}`,
+    confirmLabel: `Dispatch ${formatTarget(shownPreview.target_mw)}`,
     subject: "New event",
     intent,
     isPersistent: true,
@@ -90,7 +91,7 @@ function listRegions(preview) {
  * @param {Api.EventPreview} preview
  * @param {Api.EventRequest} request
  */
-export function renderPreviewSummary(context, preview, { scope }) {
+export function renderPreviewSummary(context, preview, { scope, steps }) {
   const regions = listRegions(preview);
   const isQuoted = regions.length > 0;
   const isRefused = !isQuoted || Boolean(scope?.regions ?? scope?.feeders ?? scope?.substations);
@@ -108,6 +109,7 @@ export function renderPreviewSummary(context, preview, { scope }) {
       ["Priority", String(preview.priority)],
     ]),
     renderEventTimes(context, isQuoted ? regions : preview.unreachable_regions, preview),
+    steps && renderSteps(steps, context.getTimeZone(regions[0] ?? "")),
     preview.capacity_caveat && renderCallout("warning", preview.capacity_caveat),
     isQuoted &&
       preview.shortfall_mw > 0 &&
@@ -129,7 +131,8 @@ export function renderPreviewSummary(context, preview, { scope }) {
  * @returns {Api.EventPreview}
  */
 export function updatePreviewTimes(preview, request, nowMillis) {
-  const startMillis = request.start ? Date.parse(request.start) : nowMillis;
+  const start = request.start ?? request.steps?.[0]?.start;
+  const startMillis = start ? Date.parse(start) : nowMillis;
   const endMillis = request.end ? Date.parse(request.end) : startMillis + (request.duration_s ?? 0) * 1000;
   const windowSeconds = Math.floor((Date.parse(preview.hard_end) - Date.parse(preview.end)) / 1000);
   return {
@@ -164,7 +167,7 @@ function discardObsoleteSubmission({ submissions, monitor: { unfinishedEvents } 
  */
 function renderDuplicateWarning({ monitor }, request) {
   const eventIds = (monitor.unfinishedEvents.value ?? [])
-    .filter((event) => isDispatching(event.state) && event.target_mw === request.target_mw)
+    .filter((event) => isDispatching(event.state) && event.target_mw === (request.steps?.[0] ?? request).target_mw)
     .filter((event) => JSON.stringify(event.scope) === JSON.stringify(request.scope))
     .filter((event) =>
       request.start ? Date.parse(event.start) === Date.parse(request.start) : event.state === "active",

@@ -4,7 +4,7 @@ const MINIMUM_ROUND_TIMEOUT_MILLIS = 30_000;
 
 /** @param {Api.EventSummary["state"]} state */
 export function isDispatching(state) {
-  return state === "scheduled" || state === "active";
+  return state === "scheduled" || state === "active" || state === "paused";
 }
 
 /**

@@ -86,11 +86,33 @@ export function assessEvent(liveEvent, isStale, nowMillis) {
         headline: status.assigned_count > 0 ? "Ramping up" : "Scheduled",
         detail: `Starts in ${formatDuration(Date.parse(event.start) - nowMillis)}.`,
       };
+    case "paused":
+      return assessPausedEvent(status, nowMillis);
     case "active":
       return markAlarms(findMissingData(liveEvent, nowMillis) ?? compareWithTarget(status, nowMillis), status);
     default:
       return assessFinishedEvent(status);
   }
+}
+
+/**
+ * @param {Api.EventStatus} status
+ * @param {number} nowMillis
+ * @returns {Verdict}
+ */
+function assessPausedEvent({ event, pending_regions: pendingRegions }, nowMillis) {
+  if (pendingRegions.length > 0) {
+    return {
+      tone: "critical",
+      headline: "Pause pending",
+      detail: `Devices in ${pendingRegions.join(", ")} may still be curtailed.`,
+    };
+  }
+  const next = event.steps?.find(
+    (step) => step.target_mw > 0 && Date.parse(step.start) > nowMillis - CLOCK_TOLERANCE_MILLIS,
+  );
+  const detail = next ? `Resumes in ${formatDuration(Date.parse(next.start) - nowMillis)}.` : "No later step sheds.";
+  return { tone: "warning", headline: "Paused", detail };
 }
 
 /**

@@ -12,6 +12,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import { renderEventPanel } from "../views/event-panel.js";
+import { renderSteps } from "../views/event-steps.js";
 import { renderEventState } from "../views/event-table.js";
 import { renderExportButton } from "../views/export-button.js";
 import { renderPlanChart, renderReboundChart } from "../views/plan-chart.js";
@@ -50,6 +51,11 @@ export function createEventPage(context, parameters) {
           renderEventPanel(context, resource),
           renderOutlook(context, liveEvent.status),
           renderPanel("Regions", renderRegions(context, liveEvent.status)),
+          liveEvent.status.event.steps &&
+            renderPanel(
+              "Steps",
+              renderSteps(liveEvent.status.event.steps, context.getEventTimeZone(liveEvent.status.event)),
+            ),
           renderPanel(
             showsChangesOnly ? "Rounds that changed devices, newest first" : "Rounds, newest first",
             renderRounds(context, liveEvent, showsChangesOnly, roundCount, showMoreRounds),

@@ -5,6 +5,7 @@ import { html } from "../core/dom.js";
 import { formatConstant, formatDuration, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
 import { openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
 import { EventCatalog } from "../model/event-catalog.js";
+import { parseSteps } from "../model/event-steps.js";
 import {
   renderButton,
   renderCallout,
@@ -13,6 +14,7 @@ import {
   renderPanel,
   renderTable,
 } from "../views/components.js";
+import { renderStepsField } from "../views/event-steps.js";
 import {
   FormValues,
   MAX_DURATION_MINUTES,
@@ -169,6 +171,7 @@ function renderFields(context, values) {
       required: true,
     }),
     renderInput(`Start (${getFormTimeZone(context, values).id})`, { ...TIME_INPUT, name: "start" }, "Blank: now."),
+    renderStepsField("Later steps", "They must begin before the end.", values?.getText("steps")),
     renderInput("Name", { ...TEXT_INPUT, name: "name" }),
     renderCheckboxes(
       "Regions",
@@ -207,7 +210,14 @@ function createRequest(context, values) {
   if (regions.length === 0 || types.length === 0) {
     throw new Error("Choose at least one region and one device type.");
   }
-  const start = values.getText("start");
+  const timeZone = getFormTimeZone(context, values);
+  const startText = values.getText("start");
+  const start = startText && timeZone.parseLocal(startText);
+  const firstStep = {
+    start: start ?? new Date(context.getNowMillis()).toISOString(),
+    target_mw: values.getNumber("target") ?? 0,
+  };
+  const laterSteps = parseSteps(values.getText("steps") ?? "", timeZone, firstStep.start);
   return {
     event_id: values.getText("event"),
     name: values.getText("name"),
@@ -217,8 +227,7 @@ function createRequest(context, values) {
       feeders: values.getList("feeders"),
       device_types: types.length < DEVICE_TYPES.length ? types : undefined,
     },
-    target_mw: values.getNumber("target") ?? 0,
-    start: start && getFormTimeZone(context, values).parseLocal(start),
+    ...(laterSteps.length > 0 ? { steps: [firstStep, ...laterSteps] } : { target_mw: firstStep.target_mw, start }),
     duration_s: values.getSeconds("duration"),
     restore_window_s: values.getSeconds("window"),
     ramp_in_s: values.getSeconds("ramp"),

@@ -63,7 +63,7 @@ final class CenterRegistryReader implements RegistryReader {
         RegionDeviceStatus status = fetchStatus(deviceId, region);
         if (status != null && !status.getIsOwned()) {
             // A region drops a device's restrictions with its release. The center has them until the next adoption.
-            long nowMillis = replica.getEpochMillis();
+            long nowMillis = replica.getEarliestEpochMillis();
             List<Restriction> restrictions =
                     replica.readState(state -> state.getRestrictions().listDeviceRestrictions(index, nowMillis));
             status = status.toBuilder()

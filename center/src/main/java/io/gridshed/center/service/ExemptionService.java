@@ -76,7 +76,7 @@ public final class ExemptionService {
 
     /** Streams those whose number is above {@code afterNumber}, and reads none of the others. */
     static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica, long afterNumber) {
-        long nowMillis = replica.getEpochMillis();
+        long nowMillis = replica.getEarliestEpochMillis();
         List<RestrictionRecord> records =
                 replica.readCurrentState(state -> state.getRestrictions().listRestrictions());
         return IntStream.range(Math.clamp(afterNumber, 0, records.size()), records.size())

@@ -11,6 +11,7 @@ import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -93,6 +94,7 @@ final class EventText {
                 .addField("UNREACHABLE", status.unreachableRegions())
                 .printTable(out, times);
         printAlarms(status, out);
+        printSteps(event.steps(), out, times);
         out.println();
         var table = new TextTable(List.of(
                 "REGION",
@@ -167,6 +169,15 @@ final class EventText {
                 : plan.intervals().stream()
                         .mapToDouble(interval -> -interval.shedMw())
                         .reduce(0, Math::max);
+    }
+
+    private static void printSteps(@Nullable List<TargetStep> steps, PrintWriter out, LocalTimes times) {
+        if (steps != null) {
+            out.println();
+            var table = new TextTable(List.of("STEP_START", "TARGET_MW"));
+            steps.forEach(step -> table.addRow(step.start(), step.targetMw()));
+            table.printTable(out, times);
+        }
     }
 
     private static @Nullable Instant findRampInStart(Instant start, long rampInS) {

@@ -9,6 +9,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Route;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.simulator.fleet.population.Population;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +145,36 @@ class ConsoleEndToEndTest {
             tab.clickButton("Amend event");
             tab.awaitText(".event-summary", "900.0");
 
+            tab.clickButton("Cancel event…");
+            tab.page.keyboard().press("Enter");
+            tab.awaitText(".verdict", "Cancelled");
+        }
+    }
+
+    @Test
+    void createsAndAmendsAnEventWithSteps() {
+        try (ConsoleTab tab = signIn(administratorToken)) {
+            tab.clickLink("New event");
+            tab.fillField("Event ID", "stepped");
+            tab.fillField("Target (MW)", "0.1");
+            tab.fillField("Start", "2090-07-01T17:00");
+            tab.fillField("Later steps", "17:20, 0\n2090-07-01 17:40, 0.05");
+            tab.clickButton("Preview");
+            tab.clickButton("Create event…");
+            tab.awaitText("dialog", "2090-07-01 17:40:00 CDT");
+            tab.inspectPage("steps");
+            tab.clickButton("Dispatch 0.1 MW");
+            tab.awaitText(".verdict", "Scheduled");
+
+            tab.clickButton("Amend…");
+            tab.fillField("New steps", "17:30, 0.02");
+            tab.clickButton("Review");
+            tab.clickButton("Amend event");
+            tab.awaitText("main", "2090-07-01 17:30:00 CDT");
+
+            assertThat(getEvent("stepped").steps())
+                    .extracting(TargetStep::targetMw)
+                    .containsExactly(0.1, 0.0, 0.02);
             tab.clickButton("Cancel event…");
             tab.page.keyboard().press("Enter");
             tab.awaitText(".verdict", "Cancelled");

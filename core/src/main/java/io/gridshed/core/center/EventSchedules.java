@@ -58,7 +58,8 @@ public final class EventSchedules {
         List<EventStep> filled = new ArrayList<>();
         for (EventStep step : steps) {
             if (!filled.isEmpty() && filled.getLast().getEndMillis() < step.getStartMillis()) {
-                filled.add(EventSteps.createStep(filled.getLast().getEndMillis(), step.getStartMillis(), 0));
+                filled.add(EventSteps.createStep(
+                        /* startMillis= */ filled.getLast().getEndMillis(), /* endMillis= */ step.getStartMillis(), 0));
             }
             filled.add(step);
         }

@@ -119,8 +119,10 @@ public final class OpenAdrTable {
         }
         AmendEvent.Builder pause = request.toBuilder().clearEndMillis();
         if (endMillis < laterSteps.getFirst().getStartMillis()) {
-            pause.addSteps(
-                    EventSteps.createStep(endMillis, laterSteps.getFirst().getStartMillis(), 0));
+            pause.addSteps(EventSteps.createStep(
+                    /* startMillis= */ endMillis,
+                    /* endMillis= */ laterSteps.getFirst().getStartMillis(),
+                    0));
         }
         return events.amendEvent(pause.addAllSteps(laterSteps).build(), nowMillis, earliestMillis);
     }

@@ -36,7 +36,8 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
                     && curtailedMillis < settings.minimumOnTime().toMillis()) {
                 releasable.andNot(change.addedDevices());
             }
-            if (nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()) {
+            if (nowMillis - change.timeMillis() < settings.minimumOffTime().toMillis()
+                    && change.logIndex() > event.getSpec().getPosition().getOccurrenceLogIndex()) {
                 resting.or(change.releasedDevices());
             }
         }

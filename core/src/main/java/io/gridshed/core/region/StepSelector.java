@@ -88,7 +88,7 @@ record StepSelector(EventSpec whole, long logIndex, long timeMillis) {
                 EventSteps.findShedStep(EventSteps.listSteps(spec), timeMillis).orElseThrow());
     }
 
-    /** Devices return within the first half of a gap, which leaves the second for their minimum off time and the next selection. */
+    /** Devices return within the first half of a gap, which leaves the second for the next selection. */
     private long computeRestoreWindowMillis(long endMillis) {
         long limitMillis = EventSteps.findShedStep(EventSteps.listSteps(whole), Math.max(endMillis, timeMillis))
                 .map(next -> (next.getStartMillis() - endMillis) / 2)

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class EventFacts {
     final List<OperatorRecord> committedAttempts = new ArrayList<>();
 
     final Set<String> refusedRegions = new HashSet<>();
+    final StepFacts steps = new StepFacts();
     boolean hasRefusedSubmit;
 
     /** The first send of a submit that was not refused, and so may have taken effect. */
@@ -50,7 +52,7 @@ final class EventFacts {
     /** The attempts of each request that names an end and was not refused. */
     private final List<List<OperatorRecord>> endRequests = new ArrayList<>();
 
-    private long maxRestoreWindowMicros;
+    long maxRestoreWindowMicros;
 
     EventFacts(String eventId) {
         this.eventId = eventId;
@@ -77,6 +79,9 @@ final class EventFacts {
             default -> {
                 return;
             }
+        }
+        if (attempt.equals(request.getFirst()) && !attempt.action().equals(OperatorRecord.CANCEL_EVENT)) {
+            steps.addRequest(request);
         }
         if (RunFacts.isCommitted(attempt)) {
             committedAttempts.add(attempt);
@@ -124,13 +129,14 @@ final class EventFacts {
                         .orElseThrow();
     }
 
-    /** Returns whether a period lies between the request that postponed the event and the new start. */
+    /** Returns whether a period lies in a gap, or between the request that postponed the event and the new start. */
     boolean mayBePaused(long fromMicros, long toMicros) {
-        return committedAttempts.stream()
-                .anyMatch(attempt -> attempt.startMicros() != null
-                        && resolveTime(attempt.startMicros()) > startMicros
-                        && resolveTime(attempt.startMicros()) >= toMicros
-                        && attempt.sentMicros() - RunFacts.SERVER_SKEW_MICROS <= fromMicros);
+        return steps.getPossibleGaps().encloses(Range.closedOpen(fromMicros, toMicros))
+                || committedAttempts.stream()
+                        .anyMatch(attempt -> attempt.startMicros() != null
+                                && resolveTime(attempt.startMicros()) > startMicros
+                                && resolveTime(attempt.startMicros()) >= toMicros
+                                && attempt.sentMicros() - RunFacts.SERVER_SKEW_MICROS <= fromMicros);
     }
 
     /** Returns until when the event is certain to be running. */

@@ -3,6 +3,7 @@ package io.gridshed.simulator.check;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.RoundRecord;
@@ -62,7 +63,8 @@ final class RegionAutonomyChecker extends PromiseChecker {
         if (periods != null
                 && periods.encloses(Range.closed(sinceMicros, row.timeMicros()))
                 && states.onlineSinceMicros[device] <= sinceMicros
-                && states.expiresAtMicros[device] < event.getRunningUntilMicros()) {
+                && states.expiresAtMicros[device] < event.getRunningUntilMicros()
+                && !event.steps.getPossibleGaps().contains(states.expiresAtMicros[device])) {
             checkCase(
                     !states.holdsCurtailment[device]
                             || row.timeMicros() < states.expiresAtMicros[device] - EARLY_EXPIRY_MICROS,
@@ -80,11 +82,28 @@ final class RegionAutonomyChecker extends PromiseChecker {
             }
             long startMicros = Math.max(times.first(), event.startMicros);
             if (startMicros < event.getRunningUntilMicros()) {
-                periods.subRangeSet(Range.closedOpen(startMicros, event.getRunningUntilMicros()))
+                findStepPeriods(event, regionalEvent.region(), periods)
+                        .subRangeSet(Range.closedOpen(startMicros, event.getRunningUntilMicros()))
                         .asRanges()
                         .forEach(period -> checkRoundGaps(regionalEvent, times, period));
             }
         });
+    }
+
+    /** Returns {@code periods} without the gaps of {@code event}, and the occurrences that the center may not have confirmed. */
+    private RangeSet<Long> findStepPeriods(EventFacts event, String region, RangeSet<Long> periods) {
+        RangeSet<Long> stepPeriods = TreeRangeSet.create(periods);
+        for (Range<Long> gap : event.steps.getPossibleGaps().asRanges()) {
+            long contactMicros =
+                    gap.upperEndpoint() - StepFacts.MAX_CONFIRMATION_AGE_MICROS + RunFacts.SERVER_SKEW_MICROS;
+            boolean isConfirmed = contactMicros <= event.submitSentMicros
+                    || facts.faults.areConnected(
+                            List.of(region, ClusterConfig.CENTER), contactMicros, contactMicros + MAX_ROUND_GAP_MICROS);
+            boolean canResume = isConfirmed
+                    && facts.faults.canServe(region, gap.upperEndpoint() - MAX_ROUND_GAP_MICROS, gap.upperEndpoint());
+            stepPeriods.remove(canResume ? gap : Range.atLeast(gap.lowerEndpoint()));
+        }
+        return stepPeriods;
     }
 
     private void checkRoundGaps(RegionalEvent regionalEvent, NavigableSet<Long> times, Range<Long> period) {

@@ -1,6 +1,7 @@
 package io.gridshed.simulator.deterministic;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -13,6 +14,7 @@ import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws events, amends and cancels. */
@@ -53,24 +56,31 @@ final class EventRequests extends RequestSource {
                         Scope.ofFeeder(feeder), Mappers.JSON.createObjectNode().put("feeder", feeder));
             default -> Map.entry(Scope.ALL, TextNode.valueOf(OperatorStep.ALL));
         };
+        Instant end = drawEnd();
+        Instant start = random.drawBoolean(0.2) ? context.getNow().plusSeconds(random.nextLong(20)) : null;
+        List<TargetStep> steps =
+                random.drawBoolean(0.4) ? drawSteps(requireNonNullElse(start, context.getNow()), end) : null;
         var request = new EventRequest(
                 eventId,
                 null,
                 scope.getKey(),
-                drawTargetMegawatts(),
-                random.drawBoolean(0.2) ? context.getNow().plusSeconds(random.nextLong(20)) : null,
-                drawEnd(),
+                steps == null ? drawTargetMegawatts() : null,
+                steps == null ? start : null,
+                end,
                 null,
                 random.nextLong(20),
                 null,
                 random.nextInt(49, 52),
-                /* confirm= */ true);
+                /* confirm= */ true,
+                /* expectedRegions= */ null,
+                steps);
         SimulatedOperator.Change change = operator.sendChange(
                 Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue())
-                        .withRequestedEnd(request.end()),
+                        .withSchedule(request.end(), request.steps()),
                 CENTER,
                 ApiCall.createCall("POST", "/v1/events").withJson(request));
         submittedEventIds.add(eventId);
+        model.events.addSchedule(eventId, steps);
         model.events.addEnd(change.operation, eventId, requireNonNull(request.end()));
     }
 
@@ -83,13 +93,28 @@ final class EventRequests extends RequestSource {
     }
 
     private void amendEvent(String eventId, @Nullable Instant end) {
-        var request = new AmendRequest(drawTargetMegawatts(), end, null, /* confirm= */ true);
+        List<TargetStep> steps =
+                end != null && isOwnEvent(eventId) && random.drawBoolean(0.4) ? drawSteps(context.getNow(), end) : null;
+        var request = new AmendRequest(
+                steps == null ? drawTargetMegawatts() : null,
+                /* start= */ null,
+                end,
+                /* restoreWindowS= */ null,
+                /* commandLimitPercent= */ null,
+                /* confirm= */ true,
+                steps,
+                /* scope= */ null,
+                random.drawBoolean(0.2) ? random.nextInt(49, 52) : null);
         SimulatedOperator.Change change = operator.sendChange(
-                Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null).withRequestedEnd(request.end()),
+                Description.ofEvent(OperatorRecord.AMEND_EVENT, eventId, null)
+                        .withSchedule(request.end(), request.steps()),
                 CENTER,
                 ApiCall.createCall("PATCH", "/v1/events/{event_id}")
                         .withParameter("event_id", eventId)
                         .withJson(request));
+        // An operator's end of an OpenADR event is a gap until the next step.
+        model.events.addSchedule(
+                eventId, end == null || isOwnEvent(eventId) ? steps : List.of(new TargetStep(end, 0.0)));
         if (request.end() != null) {
             model.events.addEnd(change.operation, eventId, request.end());
         }
@@ -170,6 +195,17 @@ final class EventRequests extends RequestSource {
     /** Returns false for an event of the OpenADR server. */
     boolean isOwnEvent(String eventId) {
         return submittedEventIds.contains(eventId);
+    }
+
+    /** Returns two to five steps of equal length. Any but the last may be a gap. */
+    private List<TargetStep> drawSteps(Instant start, Instant end) {
+        int stepCount = random.nextInt(2, 6);
+        long stepSeconds = Duration.between(start, end).toSeconds() / stepCount;
+        return IntStream.range(0, stepCount)
+                .mapToObj(index -> new TargetStep(
+                        start.plusSeconds(index * stepSeconds),
+                        index < stepCount - 1 && random.drawBoolean(0.4) ? 0 : drawTargetMegawatts()))
+                .toList();
     }
 
     private Instant drawEnd() {

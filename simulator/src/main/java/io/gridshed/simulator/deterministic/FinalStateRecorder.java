@@ -14,6 +14,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.deterministic.model.ReadingModel;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.AcknowledgedReadingsRow;
 import io.gridshed.simulator.history.HistoryFile;
@@ -54,6 +55,13 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
             checkRevisions(region, event);
             for (EventRound round : event.rounds()) {
                 AssignmentChange change = round.change();
+                long resumeLogIndex = event.getSpec().getPosition().getOccurrenceLogIndex();
+                context.observer()
+                        .countCaseIf(
+                                resumeLogIndex != 0
+                                        && change.logIndex() > resumeLogIndex
+                                        && !change.addedDevices().isEmpty(),
+                                Coverage.ROUND_ADDED_DEVICES_AFTER_GAP);
                 context.history()
                         .appendRecord(
                                 HistoryFile.ROUNDS,

@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.model.Operation;
@@ -88,6 +89,13 @@ final class OpenAdrRequests extends RequestSource {
     }
 
     private String drawDocument(Event event) {
+        long stepSeconds = drawDurationSeconds() / 3;
+        boolean hasGap = random.nextBoolean();
+        model.events.addSchedule(
+                event.eventId(),
+                List.of(
+                        new TargetStep(event.start().plusSeconds(stepSeconds), hasGap ? 0.0 : 1.0),
+                        new TargetStep(event.start().plusSeconds(2 * stepSeconds), 1.0)));
         return """
                 {"programID": "%s", "priority": %d, "intervalPeriod": {"start": "%s", "duration": "PT%dS"}, "intervals": [
                 {"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [%d]}]},
@@ -96,9 +104,9 @@ final class OpenAdrRequests extends RequestSource {
                         programId,
                         random.nextInt(49, 52),
                         event.start(),
-                        drawDurationSeconds() / 3,
+                        stepSeconds,
                         drawTargetKilowatts(),
-                        random.nextBoolean() ? 0 : drawTargetKilowatts(),
+                        hasGap ? 0 : drawTargetKilowatts(),
                         drawTargetKilowatts());
     }
 

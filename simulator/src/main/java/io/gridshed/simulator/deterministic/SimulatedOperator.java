@@ -9,6 +9,7 @@ import io.gridshed.client.http.Problem;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
@@ -44,27 +45,29 @@ final class SimulatedOperator {
             List<String> deviceIds,
             @Nullable JsonNode scope,
             @Nullable Long requestedEndMicros,
-            @Nullable String destinationRegion) {
+            @Nullable String destinationRegion,
+            @Nullable List<TargetStep> steps) {
         static Description ofEvent(String action, String eventId, @Nullable JsonNode scope) {
-            return new Description(action, eventId, List.of(), scope, null, null);
+            return new Description(action, eventId, List.of(), scope, null, null, null);
         }
 
         static Description ofDevices(String action, List<String> deviceIds) {
-            return new Description(action, null, deviceIds, null, null, null);
+            return new Description(action, null, deviceIds, null, null, null, null);
         }
 
         static Description ofMove(List<String> deviceIds, String destinationRegion) {
-            return new Description(OperatorRecord.MOVE_DEVICES, null, deviceIds, null, null, destinationRegion);
+            return new Description(OperatorRecord.MOVE_DEVICES, null, deviceIds, null, null, destinationRegion, null);
         }
 
-        Description withRequestedEnd(@Nullable Instant end) {
+        Description withSchedule(@Nullable Instant end, @Nullable List<TargetStep> requestedSteps) {
             return new Description(
                     action,
                     eventId,
                     deviceIds,
                     scope,
                     end == null ? null : ReferenceClock.toMicros(end),
-                    destinationRegion);
+                    destinationRegion,
+                    requestedSteps);
         }
     }
 
@@ -346,7 +349,8 @@ final class SimulatedOperator {
                 event == null ? null : ReferenceClock.toMicros(event.end()),
                 event == null ? null : event.restoreWindowS(),
                 description.requestedEndMicros(),
-                description.destinationRegion());
+                description.destinationRegion(),
+                OperatorRecord.RequestedStep.describeSteps(description.steps()));
     }
 
     private static OperationResponse createUnknownOutcome(String detail) {

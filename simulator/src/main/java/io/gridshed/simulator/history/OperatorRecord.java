@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.gridshed.client.operator.TargetStep;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoreWindowSeconds the event's restore window in the response
  * @param requestedEndMicros the end in the request, if it names one as a time
  * @param destinationRegion set by {@code move_devices}
+ * @param steps those in the request
  */
 public record OperatorRecord(
         String requestId,
@@ -40,7 +42,8 @@ public record OperatorRecord(
         @JsonProperty("end_us") @Nullable Long endMicros,
         @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
         @JsonProperty("requested_end_us") @Nullable Long requestedEndMicros,
-        @Nullable String destinationRegion) {
+        @Nullable String destinationRegion,
+        @Nullable List<RequestedStep> steps) {
     public static final String SUBMIT_EVENT = "submit_event";
     public static final String AMEND_EVENT = "amend_event";
     public static final String CANCEL_EVENT = "cancel_event";
@@ -52,6 +55,18 @@ public record OperatorRecord(
         effectiveRegions = requireNonNullElse(effectiveRegions, List.of());
         refusedRegions = requireNonNullElse(refusedRegions, List.of());
         deviceIds = requireNonNullElse(deviceIds, List.of());
+    }
+
+    public record RequestedStep(
+            @JsonProperty("start_us") long startMicros,
+            @JsonProperty("target_mw") double targetMegawatts) {
+        public static @Nullable List<RequestedStep> describeSteps(@Nullable List<TargetStep> steps) {
+            return steps == null
+                    ? null
+                    : steps.stream()
+                            .map(step -> new RequestedStep(ReferenceClock.toMicros(step.start()), step.targetMw()))
+                            .toList();
+        }
     }
 
     public enum Outcome {

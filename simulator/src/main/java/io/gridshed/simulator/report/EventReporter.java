@@ -1,6 +1,7 @@
 package io.gridshed.simulator.report;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
@@ -82,6 +83,19 @@ final class EventReporter {
                 Math.floorDiv(schedule.startMicros(), intervalMicros) * run.intervalSeconds(),
                 region -> Math.ceilDiv(findEndMicros(region, requests, schedule, eventResults), intervalMicros)
                         * run.intervalSeconds());
+        for (Range<Long> gap : schedule.listGaps()) {
+            long fromSeconds = Math.ceilDiv(gap.lowerEndpoint(), intervalMicros) * run.intervalSeconds();
+            trueWattHours -= shed.sumWattHours(
+                    fromSeconds,
+                    region -> Math.max(
+                            fromSeconds,
+                            run.intervalSeconds()
+                                    * Math.min(
+                                            gap.upperEndpoint() / intervalMicros,
+                                            Math.ceilDiv(
+                                                    findEndMicros(region, requests, schedule, eventResults),
+                                                    intervalMicros))));
+        }
         RoaringBitmap commanded = devices.getCommandedDevices();
         RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
         return new Report.Event(

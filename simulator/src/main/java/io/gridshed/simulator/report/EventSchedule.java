@@ -2,10 +2,15 @@ package io.gridshed.simulator.report;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.simulator.history.OperatorRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -43,11 +48,26 @@ record EventSchedule(
             if (answer.targetMegawatts() != null) {
                 targets.put(targets.isEmpty() ? Long.MIN_VALUE : request.getSentMicros(), answer.targetMegawatts());
             }
+            List<OperatorRecord.RequestedStep> steps = answer.steps();
+            if (steps != null) {
+                targets.tailMap(steps.getFirst().startMicros()).clear();
+                steps.forEach(step -> targets.put(step.startMicros(), step.targetMegawatts()));
+            }
         }
         long selectionMicros =
                 Math.max(requests.getFirst().answer().receivedMicros(), startMicros - SELECTION_LEAD_MICROS);
         return new EventSchedule(
                 startMicros, Math.min(endMicros, runEndMicros), selectionMicros, finishMicros, targets);
+    }
+
+    /** Returns the periods after the start in which the target is 0. */
+    Set<Range<Long>> listGaps() {
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        Maps.filterValues(targetMegawattsByMicros.tailMap(startMicros), megawatts -> megawatts == 0)
+                .keySet()
+                .forEach(micros -> gaps.add(Range.closedOpen(
+                        micros, requireNonNullElse(targetMegawattsByMicros.higherKey(micros), Long.MAX_VALUE))));
+        return gaps.asRanges();
     }
 
     double computeMeanTargetMegawatts(long fromMicros, long toMicros) {

@@ -1,5 +1,7 @@
 package io.gridshed.simulator.runner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
@@ -9,6 +11,7 @@ import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.scenario.OperatorStep;
@@ -99,21 +102,34 @@ final class OperatorStepRunner {
                         submit.restoreWindowSeconds(),
                         submit.rampInSeconds(),
                         submit.priority(),
-                        /* confirm= */ true);
-                yield List.of(new RepeatableRequest(
-                        requestId, step, List.of(), request.end(), client -> client.createEvent(requestId, request)));
-            }
-            case OperatorStep.AmendEvent amend -> {
-                var request = new AmendRequest(
-                        amend.targetMw(),
-                        toInstant(amend.endAtSeconds()),
-                        amend.restoreWindowSeconds(),
-                        /* confirm= */ true);
+                        /* confirm= */ true,
+                        /* expectedRegions= */ null,
+                        toTargetSteps(submit.steps()));
                 yield List.of(new RepeatableRequest(
                         requestId,
                         step,
                         List.of(),
                         request.end(),
+                        request.steps(),
+                        client -> client.createEvent(requestId, request)));
+            }
+            case OperatorStep.AmendEvent amend -> {
+                var request = new AmendRequest(
+                        amend.targetMw(),
+                        /* start= */ null,
+                        toInstant(amend.endAtSeconds()),
+                        amend.restoreWindowSeconds(),
+                        /* commandLimitPercent= */ null,
+                        /* confirm= */ true,
+                        toTargetSteps(amend.steps()),
+                        /* scope= */ null,
+                        /* priority= */ null);
+                yield List.of(new RepeatableRequest(
+                        requestId,
+                        step,
+                        List.of(),
+                        request.end(),
+                        request.steps(),
                         client -> client.amendEvent(requestId, amend.eventId(), request)));
             }
             case OperatorStep.CancelEvent cancel -> {
@@ -168,6 +184,14 @@ final class OperatorStepRunner {
         return IntStream.range(0, batches.size())
                 .mapToObj(index -> requestFactory.apply(requestId + "-" + index, batches.get(index)))
                 .toList();
+    }
+
+    private @Nullable List<TargetStep> toTargetSteps(@Nullable List<OperatorStep.ScheduledTarget> steps) {
+        return steps == null
+                ? null
+                : steps.stream()
+                        .map(step -> new TargetStep(requireNonNull(toInstant(step.startAtSeconds())), step.targetMw()))
+                        .toList();
     }
 
     private @Nullable Instant toInstant(@Nullable Double atSeconds) {

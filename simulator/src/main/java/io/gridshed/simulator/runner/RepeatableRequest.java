@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.TargetStep;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.scenario.OperatorStep;
@@ -25,11 +26,12 @@ record RepeatableRequest(
         Step step,
         List<String> deviceIds,
         @Nullable Instant requestedEnd,
+        @Nullable List<TargetStep> requestedSteps,
         Function<OperatorClient, OperationResponse> call) {
 
     RepeatableRequest(
             String requestId, Step step, List<String> deviceIds, Function<OperatorClient, OperationResponse> call) {
-        this(requestId, step, deviceIds, /* requestedEnd= */ null, call);
+        this(requestId, step, deviceIds, /* requestedEnd= */ null, /* requestedSteps= */ null, call);
     }
 
     String getAction() {
@@ -72,6 +74,7 @@ record RepeatableRequest(
                 event == null ? null : ReferenceClock.toMicros(event.end()),
                 event == null ? null : event.restoreWindowS(),
                 requestedEnd == null ? null : ReferenceClock.toMicros(requestedEnd),
-                getDestinationRegion());
+                getDestinationRegion(),
+                OperatorRecord.RequestedStep.describeSteps(requestedSteps));
     }
 }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.history.OperatorRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A timeline action that uses the operator API. */
@@ -56,10 +57,19 @@ public sealed interface OperatorStep {
         }
     }
 
+    /** One of the {@code steps} of an event. */
+    record ScheduledTarget(@JsonProperty("start_at_s") Double startAtSeconds, Double targetMw) {
+        public ScheduledTarget {
+            checkPresent("start_at_s", startAtSeconds);
+            checkPresent("target_mw", targetMw);
+        }
+    }
+
     record SubmitEvent(
             String eventId,
             EventScope scope,
-            double targetMw,
+            @Nullable Double targetMw,
+            @Nullable List<ScheduledTarget> steps,
             @JsonProperty("start_at_s") @Nullable Double startAtSeconds,
             @JsonProperty("end_at_s") Double endAtSeconds,
             @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
@@ -69,7 +79,9 @@ public sealed interface OperatorStep {
         public SubmitEvent {
             checkPresent("event_id", eventId);
             checkPresent("end_at_s", endAtSeconds);
-            checkArgument(targetMw > 0, "target_mw=%s must be positive", targetMw);
+            checkArgument(
+                    (targetMw == null) != (steps == null), "submit_event needs exactly one of target_mw and steps");
+            checkArgument(targetMw == null || targetMw > 0, "target_mw=%s must be positive", targetMw);
             scope = requireNonNullElse(scope, EventScope.FLEET);
         }
     }
@@ -77,14 +89,15 @@ public sealed interface OperatorStep {
     record AmendEvent(
             String eventId,
             @Nullable Double targetMw,
+            @Nullable List<ScheduledTarget> steps,
             @JsonProperty("end_at_s") @Nullable Double endAtSeconds,
             @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds)
             implements OperatorStep {
         public AmendEvent {
             checkPresent("event_id", eventId);
             checkArgument(
-                    targetMw != null || endAtSeconds != null || restoreWindowSeconds != null,
-                    "amend_event needs target_mw, end_at_s or restore_window_s");
+                    targetMw != null || steps != null || endAtSeconds != null || restoreWindowSeconds != null,
+                    "amend_event needs target_mw, steps, end_at_s or restore_window_s");
         }
     }
 

@@ -40,6 +40,7 @@ final class HistoryBuilder {
     private final MemoryHistory history;
     private int responseStartSeconds = 10;
     private int requestedEndSeconds = EVENT_END_SECONDS;
+    private List<OperatorRecord.RequestedStep> requestedSteps;
     private int responseHardEndSeconds = HARD_END_SECONDS;
 
     HistoryBuilder(int durationSeconds) {
@@ -136,6 +137,15 @@ final class HistoryBuilder {
         return this;
     }
 
+    /** Gives later requests a step of 0 between two that shed. */
+    HistoryBuilder setRequestedGap(int startSeconds, int endSeconds) {
+        requestedSteps = List.of(
+                new OperatorRecord.RequestedStep(toMicros(0), 1),
+                new OperatorRecord.RequestedStep(toMicros(startSeconds), 0),
+                new OperatorRecord.RequestedStep(toMicros(endSeconds), 1));
+        return this;
+    }
+
     HistoryBuilder setRequestedEnd(int seconds) {
         requestedEndSeconds = seconds;
         return this;
@@ -202,7 +212,8 @@ final class HistoryBuilder {
                         hasEvent ? toMicros(EVENT_END_SECONDS) : null,
                         hasEvent ? (long) (HARD_END_SECONDS - EVENT_END_SECONDS) : null,
                         toMicros(requestedEndSeconds),
-                        null));
+                        null,
+                        requestedSteps));
     }
 
     HistoryBuilder exemptDevice(double seconds, String deviceId, Outcome outcome) {
@@ -236,7 +247,8 @@ final class HistoryBuilder {
                         null,
                         null,
                         null,
-                        destination));
+                        destination,
+                        null));
     }
 
     HistoryBuilder addRound(double seconds, String region, long revision, String... addedIds) {

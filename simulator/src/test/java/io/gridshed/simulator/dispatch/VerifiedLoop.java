@@ -66,6 +66,14 @@ final class VerifiedLoop {
             public void handleShadowChange(RoaringBitmap deviceIndexes) {
                 deviceIndexes.forEach((int index) -> recordState(index));
             }
+
+            /** A renewal changes shadows without notifying. */
+            @Override
+            public void handleEventChange(RegionEvent event) {
+                if (event.revisions().getLast().logIndex() == region.state.getAppliedIndex()) {
+                    event.assignedDevices().forEach((int index) -> recordState(index));
+                }
+            }
         });
     }
 

@@ -1,19 +1,28 @@
 package io.gridshed.simulator.deterministic.model;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.client.operator.TargetStep;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** What is cancelled: a cancel is final in each region where it is in effect. */
+/** When events end and pause, and what is cancelled. A cancel is final in each region where it is in effect. */
 public final class EventModel {
 
     private record Cancel(Operation operation, String eventId) {}
 
+    private final ListMultimap<String, RangeSet<Long>> gapMillisByEventId = ArrayListMultimap.create();
     private final List<Cancel> cancels = new ArrayList<>();
 
     private final Map<String, Register<Instant>> ends = new HashMap<>();
@@ -44,5 +53,32 @@ public final class EventModel {
                 .mapToLong(cancel -> cancel.operation().getEffectiveMicros(region))
                 .min()
                 .orElse(Operation.NEVER);
+    }
+
+    /** Records a request that sets or changes the event's schedule, with its steps if it has any. */
+    public void addSchedule(String eventId, @Nullable List<TargetStep> steps) {
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        for (TargetStep step : requireNonNullElse(steps, List.<TargetStep>of())) {
+            Range<Long> remainder = Range.atLeast(step.start().toEpochMilli());
+            if (step.targetMw() == 0) {
+                gaps.add(remainder);
+            } else {
+                gaps.remove(remainder);
+            }
+        }
+        gapMillisByEventId.put(eventId, gaps);
+    }
+
+    /** Returns whether the gaps of the event's requests together cover {@code millis}. */
+    boolean mayBeInGap(String eventId, Range<Long> millis) {
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        gapMillisByEventId.get(eventId).forEach(gaps::addAll);
+        return gaps.encloses(millis);
+    }
+
+    /** Returns whether {@code millis} lies within a gap of each of the event's requests. */
+    boolean isInGap(String eventId, Range<Long> millis) {
+        return mayBeInGap(eventId, millis)
+                && gapMillisByEventId.get(eventId).stream().allMatch(gaps -> gaps.encloses(millis));
     }
 }

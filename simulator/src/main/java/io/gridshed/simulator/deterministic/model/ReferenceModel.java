@@ -22,7 +22,7 @@ public final class ReferenceModel {
 
     public ReferenceModel(ModelReport report) {
         this.report = report;
-        results = new ResultModel(readings, report);
+        results = new ResultModel(events, readings, report);
     }
 
     public void addTransmission(Curtailment curtailment) {

@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic.model;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Range;
 import com.google.common.primitives.Ints;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.results.PublishedManifest;
@@ -44,6 +45,7 @@ public final class ResultModel {
             Set<ReadingModel.Key> commandedKeys,
             Set<ReadingModel.Key> missingKeys) {}
 
+    private final EventModel events;
     private final ReadingModel readings;
     private final ModelReport report;
     private final Map<Version, String> hashes = new HashMap<>();
@@ -54,7 +56,8 @@ public final class ResultModel {
     /** Versions whose rows were read before the loss of their region, and which its replacement has not listed. */
     private final Set<Version> lostVersions = new HashSet<>();
 
-    ResultModel(ReadingModel readings, ModelReport report) {
+    ResultModel(EventModel events, ReadingModel readings, ModelReport report) {
+        this.events = events;
         this.readings = readings;
         this.report = report;
     }
@@ -126,9 +129,15 @@ public final class ResultModel {
                     offset++) {
                 var key = new ReadingModel.Key(device.deviceId(), startMillis + offset * intervalMillis);
                 content.windowKeys().add(key);
+                Range<Long> interval = Range.closedOpen(key.startMillis(), key.startMillis() + intervalMillis);
+                if (offset >= 0 && offset < intervalCount && events.isInGap(manifest.eventId(), interval)) {
+                    report.checkCase(
+                            Promise.P7, isExcluded(device, offset), () -> key + " counts in a gap of " + version);
+                }
                 // The window is rounded outward, so its first and last intervals can be partly outside the event.
                 if (offset > 0
                         && offset < intervalCount - 1
+                        && !events.mayBeInGap(manifest.eventId(), interval)
                         && isAssignedThroughout(device, key.startMillis(), key.startMillis() + intervalMillis)) {
                     content.commandedKeys().add(key);
                 }

@@ -1,0 +1,196 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.dispatch.RoundQueue;
+import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.Rejection;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.results.EventWindow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Each step lasts 10 minutes, and the region has half of the target. */
+class EventStepsTest {
+    private static final long MINUTE_MILLIS = 60_000;
+
+    private final RegionFixture region = RegionFixture.createRegion(1, 8);
+
+    @Test
+    void followsItsShareOfEachStepAcrossASnapshot() {
+        startEvent(100, 300, 200);
+
+        advanceToMinute(10);
+        assertThat(getSpec().getTargetWatts()).isEqualTo(150);
+        assertThat(RoundQueue.isChanged(region.getEvent("E1"))).isTrue();
+        region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
+        advanceToMinute(20);
+
+        assertThat(getSpec().getTargetWatts()).isEqualTo(100);
+        assertThat(region.getCurtailedDevices()).containsExactly(0, 1);
+        assertThat(region.getEvent("E1").revisions())
+                .filteredOn(revision -> EventSteps.getWholeSpec(revision.spec()).getStepsCount() > 0)
+                .hasSize(1);
+    }
+
+    @Test
+    void expiresEveryCommandInTheFirstHalfOfAGap() {
+        startEvent(100, 0, 100);
+        advanceToMinute(9);
+
+        assertThat(region.getDesiredStates().subList(0, 2))
+                .allMatch(state -> state.expiresAtMillis() >= toMillis(10) && state.expiresAtMillis() <= toMillis(15));
+        advanceToMinute(15);
+        assertThat(region.getCurtailedDevices()).isEmpty();
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_PAUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"14, 16, false", "15, 16, true", "15, 31, false", "17, 31, true"})
+    void resumesOnlyWithin15MinutesOfAConfirmation(int confirmedMinute, int receivedMinute, boolean isResumeExpected) {
+        startEvent(100, 0, 0, 200);
+        advanceToMinute(receivedMinute);
+        region.deliverEvent(createSpec(1, 100, 0, 0, 200).setConfirmedMillis(toMillis(confirmedMinute)));
+        region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
+
+        advanceToMinute(32);
+        region.addDevices("E1", 0);
+
+        assertThat(region.getDesiredState(0).isCurtailment()).isEqualTo(isResumeExpected);
+    }
+
+    @Test
+    void asksForAConfirmationOnlyBeforeAnOccurrence() {
+        startEvent(100, 0, 0, 200);
+
+        assertThat(region.state.listUnconfirmedEventIds(toMillis(14))).isEmpty();
+        assertThat(region.state.listUnconfirmedEventIds(toMillis(15))).containsExactly("E1");
+    }
+
+    @Test
+    void rejectsARoundOfTheOccurrenceBeforeTheGap() {
+        startEvent(100, 0, 100);
+        RoundEntry.Builder stale = region.planRound("E1", RoaringBitmap.bitmapOf(2), new RoaringBitmap());
+        confirmAtMinute(9, 100, 0, 100);
+        advanceToMinute(16);
+
+        assertThat(region.getEvent("E1").isRunning()).isTrue();
+        assertThat(region.applyRound(stale).getRejection()).isEqualTo(Rejection.REJECTION_STALE_REVISION);
+    }
+
+    @Test
+    void restoresOverTheWindowAfterAnAmendToZeroAndResumesAfterTheNextAmend() {
+        startEvent(100, 100, 100);
+        advanceToMinute(5);
+
+        region.deliverEvent(createSpec(2, 0, 0, 0).setRestoreWindowMillis(4 * MINUTE_MILLIS));
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isStrictlyBetween(toMillis(5), toMillis(9));
+        advanceToMinute(6);
+        region.deliverEvent(createSpec(3, 200, 200, 200));
+        advanceToMinute(6);
+
+        assertThat(region.getEvent("E1").isRunning()).isTrue();
+        assertThat(region.getEvent("E1").getEffectiveRevision()).isEqualTo(3);
+        assertThat(getSpec().getTargetWatts()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void releasesAtOnceWhenPostponedOrOutOfScope(boolean isPostponed) {
+        startEvent(100, 100);
+        advanceToMinute(5);
+
+        EventSpec.Builder amended = createSpec(2, 100, 100);
+        region.deliverEvent(isPostponed ? amended.removeSteps(0) : amended.setIsOutOfScope(true));
+
+        assertThat(region.getCurtailedDevices()).isEmpty();
+        assertThat(region.getEvent("E1").isOpen()).isTrue();
+    }
+
+    @Test
+    void resumesNeitherAfterACancelInTheGapNorAfterTheEnd() {
+        startEvent(100, 0, 100);
+        advanceToMinute(16);
+        region.applyEntry(entry -> entry.setLocalAction(LocalAction.newBuilder()
+                .setRequestId("all")
+                .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true))));
+        region.deliverEvent(createSpec(1, 100, 0, 0).setEventId("E2"));
+
+        confirmAtMinute(19, 100, 0, 100);
+        advanceToMinute(21);
+        assertThat(region.getEvent("E1").isOpen()).isFalse();
+        advanceToMinute(30);
+        region.deliverEvent(createSpec(2, 100, 0, 0, 100).setEventId("E2"));
+        advanceToMinute(31);
+
+        assertThat(region.state.listUnfinishedEventIds()).isEmpty();
+    }
+
+    @Test
+    void pausesAfterAnOutageThatSpansAGap() {
+        startEvent(100, 0, 100);
+        region.nowMillis = toMillis(25);
+
+        advanceToMinute(25);
+
+        assertThat(region.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_PAUSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9, 30", "0, 10"})
+    void endsTheWindowWithTheLastOccurrenceThatRan(int confirmedMinute, int expectedEndMinute) {
+        startEvent(100, 0, 100, 0);
+        confirmAtMinute(confirmedMinute, 100, 0, 100, 0);
+        advanceToMinute(70);
+
+        EventWindow window = EventWindow.computeWindow(region.getEvent("E1"), 60);
+
+        assertThat(window.startMillis()).isEqualTo(START_MILLIS);
+        assertThat(window.endMillis()).isEqualTo(toMillis(expectedEndMinute));
+    }
+
+    private void startEvent(long... watts) {
+        region.deliverEvent(createSpec(1, watts));
+        region.addDevices("E1", 0, 1);
+    }
+
+    private void confirmAtMinute(int minute, long... watts) {
+        advanceToMinute(minute);
+        region.deliverEvent(createSpec(1, watts));
+    }
+
+    private EventSpec.Builder createSpec(int revision, long... watts) {
+        EventSpec.Builder spec = RegionFixture.createSpec("E1", revision)
+                .setTargetWatts(500)
+                .setTotalTargetWatts(1000)
+                .setEndMillis(toMillis(10 * watts.length))
+                .setConfirmedMillis(region.nowMillis);
+        for (int index = 0; index < watts.length; index++) {
+            spec.addSteps(EventSteps.createStep(toMillis(10 * index), toMillis(10 * index + 10), watts[index]));
+        }
+        return spec;
+    }
+
+    /** A pause and the resume after it are two entries. */
+    private void advanceToMinute(int minute) {
+        for (long timeMillis = region.nowMillis; timeMillis <= toMillis(minute); timeMillis += MINUTE_MILLIS) {
+            region.advanceTo(timeMillis);
+            region.advanceTo(timeMillis);
+        }
+    }
+
+    private EventSpec getSpec() {
+        return region.getEvent("E1").getSpec();
+    }
+
+    private static long toMillis(int minute) {
+        return START_MILLIS + minute * MINUTE_MILLIS;
+    }
+}

@@ -1,0 +1,62 @@
+package io.gridshed.simulator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.ResultTotals;
+import org.junit.jupiter.api.Test;
+
+/** Runs an event of six steps, one of them a gap, in the closed loop, and verifies it. */
+class StepScheduleTest {
+    private static final int STEP_SECONDS = 1200;
+    private static final double[] CAPACITY_FRACTIONS = {0.05, 0.12, 0.08, 0, 0.15, 0.1};
+
+    @Test
+    void holdsEachStepAndCreditsNothingInTheGap() {
+        var run = new VerifiedLoop(LoopFleet.STEADY, 6000, 1);
+        double capacityWatts = submitSchedule(run.loop);
+
+        run.loop.runUntil(5 * STEP_SECONDS - 800);
+        run.region.deliverSpec(EventSteps.getWholeSpec(run.region.getEvent("E1").getSpec()).toBuilder()
+                .setConfirmedMillis(run.loop.getNowMillis())
+                .build());
+        run.loop.runUntil(8 * STEP_SECONDS);
+
+        for (int index = 0; index < CAPACITY_FRACTIONS.length; index++) {
+            int startSeconds = (index + 1) * STEP_SECONDS;
+            assertThat(run.loop.getTrueShedWatts(startSeconds + STEP_SECONDS - 120, startSeconds + STEP_SECONDS - 60)
+                            / capacityWatts)
+                    .as("step=%d", index)
+                    .isCloseTo(CAPACITY_FRACTIONS[index], within(0.005));
+        }
+        double trueWh = (3 * run.loop.getTrueShedWatts(STEP_SECONDS, 4 * STEP_SECONDS)
+                        + 2 * run.loop.getTrueShedWatts(5 * STEP_SECONDS, 7 * STEP_SECONDS))
+                * STEP_SECONDS
+                / 3600;
+        ResultTotals totals =
+                run.verifyEvents(300, readings -> readings).getFirst().totals();
+        assertThat((double) totals.shedWh()).isCloseTo(trueWh, within(0.025 * trueWh));
+        assertThat(totals.coverage().expectedIntervalCount())
+                .isLessThanOrEqualTo(totals.treatedCount() * 5L * STEP_SECONDS / 300);
+    }
+
+    /** Returns the capacity. */
+    private static double submitSchedule(ClosedLoop loop) {
+        EventSpec.Builder spec =
+                loop.createSpec("E1", 1, STEP_SECONDS, 7 * STEP_SECONDS).setRestoreWindowMillis(240_000);
+        loop.runUntil(STEP_SECONDS - 600);
+        double capacityWatts = loop.quoteCapacity(spec.build()).get("north").getCapacityWatts();
+        for (int index = 0; index < CAPACITY_FRACTIONS.length; index++) {
+            long startMillis = spec.getStartMillis() + index * STEP_SECONDS * 1000L;
+            spec.addSteps(EventSteps.createStep(
+                    startMillis,
+                    startMillis + STEP_SECONDS * 1000L,
+                    Math.round(CAPACITY_FRACTIONS[index] * capacityWatts)));
+        }
+        long peakWatts = spec.getSteps(4).getWatts();
+        loop.submitEvent(spec.setTargetWatts(peakWatts).setTotalTargetWatts(peakWatts));
+        return capacityWatts;
+    }
+}
