@@ -119,7 +119,9 @@ final class SnapshotUploader {
             throws IOException {
         List<ArchivedChunk> chunks = new ArrayList<>();
         try (InputStream input = Files.newInputStream(file)) {
-            for (byte[] content; (content = input.readNBytes(CHUNK_BYTES)).length > 0; ) {
+            for (byte[] content = input.readNBytes(CHUNK_BYTES);
+                    content.length > 0;
+                    content = input.readNBytes(CHUNK_BYTES)) {
                 String hash = archive.computeContentHash(content);
                 String name = namesByHash.get(hash);
                 if (name == null) {

@@ -13,6 +13,7 @@ import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.LogKind;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,14 +36,15 @@ final class ArchiveOptions {
     private @Nullable Path credentialsFile;
 
     /** Checks the options before anything is written. */
-    void initializeCluster(ClusterDirectory directory, ClusterConfig config) throws IOException {
+    void initializeCluster(ClusterDirectory directory, ClusterConfig config, PrintWriter warnings) throws IOException {
         Checks.checkInput(
                 (url != null && ArchiveLocations.needsCredentials(url)) == (credentialsFile != null),
                 "--archive s3:... and --archive-credentials need each other");
         if (url == null) {
-            Checks.checkInput(
-                    ArchiveLocations.isLocalCluster(config),
-                    "--hosts needs --archive, a location that every voter can reach and that survives the loss of a site");
+            if (ArchiveLocations.lacksSharedLocation(config)) {
+                warnings.println(
+                        "Without --archive, these nodes can run only from this directory. Set settings.archive.url in cluster.yaml before 'gridshed cluster bundle'.");
+            }
             ClusterInitializer.initializeCluster(directory, config);
             return;
         }

@@ -54,6 +54,9 @@ final class BundleCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
+        Checks.checkInput(
+                !ArchiveLocations.lacksSharedLocation(config),
+                "cluster.yaml needs settings.archive.url, a location that every voter can reach and that survives the loss of a site");
         List<NodeConfig> nodes = selection.selectNodes(config);
         var processes = new NodeProcesses(directory, config.nodes().size());
         for (NodeConfig node : nodes) {

@@ -49,7 +49,7 @@ final class InitCommand implements Callable<Integer> {
             config = ScenarioSettings.applySettings(
                     ScenarioFiles.readScenario(scenarioFile, overrides).scenario(), config);
         }
-        archive.initializeCluster(directory, config);
+        archive.initializeCluster(directory, config, command.commandLine().getErr());
         command.commandLine().getOut().println("Wrote " + directory.configFile());
         for (String site : config.getSiteNames()) {
             command.commandLine()

@@ -41,7 +41,7 @@ final class UpCommand implements Callable<Integer> {
         PrintWriter progress = command.commandLine().getErr();
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         if (!Files.exists(directory.configFile())) {
-            archive.initializeCluster(directory, layout.createConfig());
+            archive.initializeCluster(directory, layout.createConfig(), progress);
             progress.println("Wrote " + directory.configFile());
         }
         ClusterConfig config = directory.readConfig();

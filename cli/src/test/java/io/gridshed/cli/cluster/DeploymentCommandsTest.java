@@ -41,12 +41,21 @@ class DeploymentCommandsTest {
         assertThat(runCli("cluster init --hosts center=a,b,c --hosts north=a,d,e"))
                 .isEqualTo(2);
         String command = "cluster init --time-zone UTC --hosts center=a,b,c --hosts north=a,d,e";
-        for (String archive :
-                List.of("", " --archive file:relative", " --archive ftp://a/b", " --archive s3://bucket")) {
+        for (String archive : List.of(" --archive file:relative", " --archive ftp://a/b", " --archive s3://bucket")) {
             assertThat(runCli(command + archive)).as(archive).isEqualTo(2);
         }
         assertThat(runCli(command + " --archive " + directory.resolve("archive").toUri()))
                 .isZero();
+    }
+
+    @Test
+    void bundlesOtherHostsOnlyWithAnArchiveLocation() {
+        cluster = ClusterDirectory.locateCluster(directory.resolve("without-archive"));
+        assertThat(runCli("cluster init --time-zone UTC --hosts center=a --hosts north=b"))
+                .isZero();
+
+        assertThat(runCli("cluster bundle --output " + directory.resolve("bundles")))
+                .isEqualTo(2);
     }
 
     @Test

@@ -42,7 +42,7 @@ public final class ArchiveLocations {
 
     private ArchiveLocations() {}
 
-    /** Returns the configured URL or, for a local cluster, that of {@code archive/} in its data directory. */
+    /** Returns the configured URL or, for nodes that run from the administration directory, that of {@code archive/} there. */
     public static String resolveUrl(ClusterConfig config, ClusterSecrets secrets) throws IOException {
         String url = ArchiveSettings.readSettings(config).url();
         if (url != null) {
@@ -50,7 +50,7 @@ public final class ArchiveLocations {
         }
         // A bundle has no authority key, and its directory is one node's alone.
         Checks.checkInput(
-                isLocalCluster(config) && Files.exists(secrets.getAuthorityKeyFile()),
+                Files.exists(secrets.getAuthorityKeyFile()),
                 "cluster.yaml needs settings.archive.url, a location that every voter can reach: " + EXPECTED_FORMS);
         return secrets.directory()
                 .toRealPath()
@@ -59,12 +59,14 @@ public final class ArchiveLocations {
                 .toString();
     }
 
-    public static boolean isLocalCluster(ClusterConfig config) {
-        return config.nodes().stream()
-                .map(NodeConfig::host)
-                .allMatch(host -> host.equals("localhost")
-                        || (InetAddresses.isInetAddress(host)
-                                && InetAddresses.forString(host).isLoopbackAddress()));
+    /** Returns whether nodes have other hosts than the loopback address, and no location that they could share. */
+    public static boolean lacksSharedLocation(ClusterConfig config) {
+        return ArchiveSettings.readSettings(config).url() == null
+                && !config.nodes().stream()
+                        .map(NodeConfig::host)
+                        .allMatch(host -> host.equals("localhost")
+                                || (InetAddresses.isInetAddress(host)
+                                        && InetAddresses.forString(host).isLoopbackAddress()));
     }
 
     public static boolean needsCredentials(String url) {

@@ -5,7 +5,6 @@ import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
-import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.task.TaskThreads;
 import java.io.IOException;
 import java.util.function.Supplier;
@@ -22,13 +21,9 @@ public interface NodeRuntime extends TaskThreads {
     ReplicatedLog startLog(NodeContext context, LogKind kind, StateMachine stateMachine);
 
     /** Opens the store of the cluster's archive, without contacting it. */
-    default ObjectStore openArchiveStore(NodeContext context) throws IOException {
-        return ArchiveLocations.openStore(context.config(), context.secrets());
-    }
+    ObjectStore openArchiveStore(NodeContext context) throws IOException;
 
-    default ArchiveLimits getArchiveLimits() {
-        return ArchiveLimits.DEFAULT;
-    }
+    ArchiveLimits getArchiveLimits();
 
     /** Stops a node whose state is wrong, or whose log has failed. */
     void haltNode(Throwable cause);

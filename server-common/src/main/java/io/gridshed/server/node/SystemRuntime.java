@@ -1,9 +1,13 @@
 package io.gridshed.server.node;
 
+import io.gridshed.archive.ArchiveLimits;
+import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.task.TimedWaiter;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -41,6 +45,16 @@ final class SystemRuntime implements NodeRuntime {
                         stateMachine,
                         context.dataDirectory(),
                         context.config().readingIntervalS()));
+    }
+
+    @Override
+    public ObjectStore openArchiveStore(NodeContext context) throws IOException {
+        return ArchiveLocations.openStore(context.config(), context.secrets());
+    }
+
+    @Override
+    public ArchiveLimits getArchiveLimits() {
+        return ArchiveLimits.DEFAULT;
     }
 
     @Override
