@@ -483,6 +483,27 @@ class ReconciliationTest {
     }
 
     @Test
+    void namesTheRegionsWhoseShedIsUnknownAndGivesNoPlanWithoutThem() {
+        createEvent();
+        south.measurement = RoundMeasurement.newBuilder()
+                .setShedWatts(200_000)
+                .setSilentFraction(0.2)
+                .build();
+
+        EventStatus partial = services.events().getEventStatus("E1", 0, Duration.ZERO);
+        assertThat(partial.measuredMw()).isEqualTo(0.2);
+        assertThat(partial.unmeasuredRegions()).containsExactly("north");
+        assertThat(partial.silentFraction()).isEqualTo(0.6);
+        assertThat(partial.sustainableUntil()).isNull();
+
+        north.measurement = south.measurement;
+        EventStatus complete = services.events().getEventStatus("E1", 0, Duration.ZERO);
+        assertThat(complete.unmeasuredRegions()).isEmpty();
+        assertThat(complete.silentFraction()).isEqualTo(0.2);
+        assertThat(complete.sustainableUntil()).isNotNull();
+    }
+
+    @Test
     void reportsTheShortfallAtTheCommandLimitAndDeliversAHigherLimit() {
         createEvent();
         south.measurement = RoundMeasurement.newBuilder()

@@ -211,6 +211,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                         .setAppliedIndex(appliedIndex.get())
                         .setSpec(events.getOrDefault(request.getEventId(), EventSpec.getDefaultInstance()))
                         .setPlan(createPlan())
+                        .setSelectedCount(1)
                         .setCurrentMeasurement(measurement)
                         .setLastRound(RoundStatus.newBuilder()
                                 .setMeasurement(measurement.toBuilder().setCapacityWatts(capacityWatts)))

@@ -32,6 +32,7 @@ import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.dispatch.SupplyCurve;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.protocol.message.DeviceType;
@@ -201,7 +202,11 @@ public final class EventQuoter {
                 draft.getRampInMillis() / 1000,
                 draft.getPriority(),
                 RegionViews.toMegawatts(sustainedWatts),
-                findCapacityCaveat(quoted, regions),
+                findCapacityCaveat(
+                        quoted,
+                        quotes.byRegion().values().stream()
+                                .map(CapacityQuote::getPlan)
+                                .toList()),
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
                 plan == null ? null : plan.sustainableUntil(),
                 plan,
@@ -265,7 +270,7 @@ public final class EventQuoter {
                 .build();
     }
 
-    private static @Nullable String findCapacityCaveat(EventRecord quoted, List<EventPreview.Region> regions) {
+    private static @Nullable String findCapacityCaveat(EventRecord quoted, List<EventPlan> plans) {
         List<String> caveats = new ArrayList<>();
         if (quoted.getUnreportedRatedWatts() > MAX_UNMEASURED_FRACTION * quoted.getQuotedCapacityWatts()) {
             caveats.add(String.format(
@@ -273,7 +278,10 @@ public final class EventQuoter {
                     "The capacity omits devices rated at %.3f MW that have not reported since their region started. They join the event when they do.",
                     RegionViews.toMegawatts(quoted.getUnreportedRatedWatts())));
         }
-        if (regions.stream().anyMatch(region -> region.unmeasuredFraction() > MAX_UNMEASURED_FRACTION)) {
+        if (plans.stream().anyMatch(EventPlan::getIsCommandLimited)) {
+            caveats.add("The limit on commanded load bounds this capacity. An amend can raise that limit.");
+        }
+        if (plans.stream().anyMatch(plan -> plan.getUnmeasuredFraction() > MAX_UNMEASURED_FRACTION)) {
             caveats.add("No earlier event has measured part of this forecast, so the capacity may be off by half.");
         }
         return Strings.emptyToNull(String.join(" ", caveats));

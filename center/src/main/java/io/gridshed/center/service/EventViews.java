@@ -1,5 +1,7 @@
 package io.gridshed.center.service;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.gridshed.client.operator.EventAlarm;
@@ -83,21 +85,22 @@ final class EventViews {
         Plan plan = isRunning
                 ? sumPlans(event, regions, shortfallMw > (1 - PlanSolver.SUSTAINABLE_FRACTION) * summary.targetMw())
                 : null;
+        List<String> unmeasuredRegions = event.getSharesMap().keySet().stream()
+                .filter(name -> regions.stream()
+                        .noneMatch(region -> region.region().equals(name)
+                                && (region.measuredMw() != null || region.selectedCount() == 0)))
+                .sorted()
+                .toList();
         return new EventStatus(
                 summary,
                 sumMegawatts(regions, RegionEventStatus::measuredMw),
-                event.getSharesMap().keySet().stream()
-                        .filter(name -> regions.stream()
-                                .noneMatch(region -> region.region().equals(name)
-                                        && (region.measuredMw() != null || region.selectedCount() == 0)))
-                        .sorted()
-                        .toList(),
+                unmeasuredRegions,
                 measured.stream()
                         .flatMap(region -> Stream.ofNullable(region.measurementAgeMs()))
                         .max(Long::compare)
                         .map(regionAgeMillis -> regionAgeMillis + ageMillis)
                         .orElse(null),
-                measured.isEmpty() ? null : computeSilentFraction(event, measured),
+                measured.isEmpty() ? null : computeSilentFraction(event, measured, unmeasuredRegions),
                 sumMegawatts(regions, RegionEventStatus::estimatedMw),
                 shortfallMw,
                 plan == null ? null : plan.sustainableUntil(),
@@ -167,17 +170,17 @@ final class EventViews {
                 : sum;
     }
 
-    private static double computeSilentFraction(EventRecord event, List<RegionEventStatus> measured) {
-        Map<String, RegionEventStatus> statuses = Maps.uniqueIndex(measured, RegionEventStatus::region);
-        double silentWatts = 0;
-        long totalWatts = 0;
-        for (Map.Entry<String, Share> entry : event.getSharesMap().entrySet()) {
-            RegionEventStatus status = statuses.get(entry.getKey());
-            Double fraction = status == null ? null : status.silentFraction();
-            silentWatts += (fraction == null ? 1 : fraction) * entry.getValue().getWatts();
-            totalWatts += entry.getValue().getWatts();
-        }
-        return silentWatts / Math.max(1, totalWatts);
+    private static double computeSilentFraction(
+            EventRecord event, List<RegionEventStatus> measured, List<String> unmeasuredRegions) {
+        Map<String, Long> shareWatts = Maps.transformValues(event.getSharesMap(), Share::getWatts);
+        double silentWatts = unmeasuredRegions.stream()
+                        .mapToDouble(name -> (double) shareWatts.getOrDefault(name, 0L))
+                        .sum()
+                + measured.stream()
+                        .mapToDouble(region -> requireNonNullElse(region.silentFraction(), 0.0)
+                                * shareWatts.getOrDefault(region.region(), 0L))
+                        .sum();
+        return Math.min(1, silentWatts / Math.max(1, event.getTargetWatts()));
     }
 
     /** Includes an event whose devices are still returning over the ramp of any cancel, or whose cancel is pending. */

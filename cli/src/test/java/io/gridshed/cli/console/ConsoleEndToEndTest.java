@@ -283,6 +283,7 @@ class ConsoleEndToEndTest {
         tab.fillField("Target (MW)", "0.3");
         tab.clickButton("Preview");
         tab.awaitText("[aria-label=Shares]", "north", "south");
+        assertThat(tab.page.locator("path.planned").getAttribute("d")).contains("L");
         tab.inspectPage("preview");
         tab.clickButton("Create event…");
         tab.inspectPage("confirmation");
@@ -305,6 +306,7 @@ class ConsoleEndToEndTest {
         tab.clickButton("Amend event");
         tab.awaitText(".event-summary", "0.500", "Target holds");
         assertThat(tab.page.locator("path.measured").getAttribute("d")).contains("L");
+        tab.awaitText("main", "Sustainable until", "MW can be held to the end");
         tab.inspectPage("event");
 
         // Once the target holds, rounds without a change push the others out of the table.

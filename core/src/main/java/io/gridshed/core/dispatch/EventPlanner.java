@@ -78,13 +78,18 @@ record EventPlanner(
                     .setExpectedCapacityWatts(
                             Math.min(plan.getExpectedCapacityWatts(), later.getExpectedCapacityWatts()));
         }
+        return quoteSupply()
+                .addAllHourlyCapacityWatts(solver.computeHourlyWatts())
+                .setPlan(plan);
+    }
+
+    /** Returns the part of a quote that describes the start, and needs no plan. */
+    CapacityQuote.Builder quoteSupply() {
         List<SupplyPoint> points = supply.samplePoints(SUPPLY_POINTS_PER_TIER);
         return CapacityQuote.newBuilder()
                 .setDispatchableCount(points.getLast().getDeviceCount())
                 .setCapacityWatts(supply.getCapacityWatts())
-                .addAllSupplyCurve(points)
-                .addAllHourlyCapacityWatts(solver.computeHourlyWatts())
-                .setPlan(plan);
+                .addAllSupplyCurve(points);
     }
 
     /** Adds the plan and its alarm to {@code round}, which has its measurement and its traces. */

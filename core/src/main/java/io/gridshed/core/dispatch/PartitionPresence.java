@@ -60,7 +60,10 @@ final class PartitionPresence {
         reports.observations().findDisqualifiedDevices().ifPresent(disqualified::or);
         reportingDevices.or(Bitmaps.filterBitmap(RoaringBitmap.andNot(devices, reportingDevices), deviceIndex -> {
             long measurement = reports.getMeasurement(deviceIndex);
-            if (measurement != PowerMeasurement.UNKNOWN && !disqualified.get(deviceIndex)) {
+            // A device can still be curtailed after its event has finished, until the release reaches it.
+            if (measurement != PowerMeasurement.UNKNOWN
+                    && !PowerMeasurement.isCurtailed(measurement)
+                    && !disqualified.get(deviceIndex)) {
                 profiler.addDevice(deviceIndex, PowerMeasurement.getPowerWatts(measurement));
             }
             if (isUncurtailedThermostat(deviceIndex, measurement)) {

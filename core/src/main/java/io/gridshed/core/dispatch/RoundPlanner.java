@@ -18,6 +18,7 @@ import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.core.selection.RoundExpander;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,25 +56,31 @@ public final class RoundPlanner {
         long selectionMillis = RoundSchedule.getSelectionMillis(spec);
         if (selectionMillis > nowMillis) {
             CandidateSurvey survey = selector.forecastSurvey(spec, selectionMillis, nowMillis);
-            return quoteSurvey(spec, survey, selector.forecastAvailability(spec, survey, selectionMillis), nowMillis);
+            return quoteSurvey(
+                    spec,
+                    survey,
+                    selector.forecastAvailability(spec, survey, selectionMillis),
+                    nowMillis,
+                    EventPlanner::createQuote);
         }
-        return quoteSurvey(spec, selector.getSurvey(spec, nowMillis), nowMillis);
-    }
-
-    private CapacityQuote quoteSurvey(EventSpec spec, CandidateSurvey survey, long nowMillis) {
-        return quoteSurvey(spec, survey, selector.findAvailability(spec, survey, nowMillis), nowMillis);
+        CandidateSurvey survey = selector.getSurvey(spec, nowMillis);
+        return quoteSurvey(
+                spec, survey, selector.findAvailability(spec, survey, nowMillis), nowMillis, EventPlanner::createQuote);
     }
 
     private CapacityQuote quoteSurvey(
-            EventSpec spec, CandidateSurvey survey, Availability availability, long nowMillis) {
+            EventSpec spec,
+            CandidateSurvey survey,
+            Availability availability,
+            long nowMillis,
+            Function<EventPlanner, CapacityQuote.Builder> createQuote) {
         FleetModel model = getModel(nowMillis);
         DevicePools pools = DevicePools.createInitialPools(survey.strata(), availability.toFinal());
         SupplyCurve supply = pools.createSupplyCurve(
                 StratumResponse.createPriors(survey.design(), survey.strata(), model::getInitialRatio));
         long leadMillis = RoundSchedule.computeLeadMillis(survey.strata(), model, settings);
-        CapacityQuote.Builder quote = new EventPlanner(
-                        state, model, settings, spec, pools, supply, leadMillis, nowMillis)
-                .createQuote()
+        CapacityQuote.Builder quote = createQuote
+                .apply(new EventPlanner(state, model, settings, spec, pools, supply, leadMillis, nowMillis))
                 .setCandidateCount(availability.eligible().getCardinality())
                 .setUnreportedRatedWatts(selector.getUnreportedRatedWatts(survey, nowMillis));
 
@@ -92,7 +99,13 @@ public final class RoundPlanner {
         refreshMillis = nowMillis;
         CandidateSurvey survey = selector.refreshSurvey(nowMillis);
         if (survey != quotedSurvey) {
-            standingQuote = quoteSurvey(createEmergency(nowMillis).build(), survey, nowMillis);
+            EventSpec spec = createEmergency(nowMillis).build();
+            standingQuote = quoteSurvey(
+                    spec,
+                    survey,
+                    selector.findAvailability(spec, survey, nowMillis),
+                    nowMillis,
+                    EventPlanner::quoteSupply);
             quotedSurvey = survey;
         }
         return survey.scan().eligibleCount();

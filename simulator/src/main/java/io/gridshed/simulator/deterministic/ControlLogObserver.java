@@ -29,7 +29,9 @@ final class ControlLogObserver {
                 parseMessage(ControlResult.parser(), applied.result(), "The result at index=" + applied.index());
         observer.writeTrace(() -> "%s commits index=%d %s -> %s"
                 .formatted(region, applied.index(), describeEntry(entry), formatMessage(result)));
-        if (entry.hasRound() && !entry.getRound().getIsReboundMeasurement()) {
+        if (entry.getRound().getIsReboundMeasurement()) {
+            observer.countCase(Coverage.REBOUND_MEASURED);
+        } else if (entry.hasRound()) {
             countRound(entry.getRound(), result);
         } else if (entry.hasPresence()) {
             presenceLogIndex = applied.index();
