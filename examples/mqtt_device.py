@@ -119,7 +119,7 @@ class Heater:
         """Applies start_by_ms only to a curtailment that has not started."""
         start_by_ms = 0 if self.is_curtailing else curtailment.get("start_by_ms", 0)
         expires_at_ms = curtailment["expires_at_ms"]
-        return min(expires_at_ms, start_by_ms or expires_at_ms)
+        return int(min(expires_at_ms, start_by_ms or expires_at_ms))
 
     def advance_time(self) -> None:
         now_ms = get_uptime_ms()

@@ -26,6 +26,7 @@ class SpinModelTest {
             "observations.pml",
             "ownership.pml",
             "ownership_periods.pml",
+            "periods.pml",
             "release_token.pml",
             "restart.pml",
             "restart_five_voters.pml",

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.agent.platform.MessageKind;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.gateway.SimulatedCell.Transmission;
 import io.gridshed.gateway.socket.PeerAddress;
 import io.gridshed.protocol.session.FromNode;
@@ -37,7 +37,7 @@ class OverloadTest {
         cell.log.curtailAllDevices("E1");
         cell.runFor(3000);
         cell.devices.get(1).agent.setOptedOut(true, cell.clock.getElapsedMillis());
-        cell.runFor(RegionEvent.MAX_LEASE_MILLIS - 60_000);
+        cell.runFor(ControlTiming.MAX_LEASE.toMillis() - 60_000);
         cell.log.amendEnd(cell.clock.getEpochMillis() + 600_000);
         cell.runFor(120_000);
         assertThat(cell.devices.getFirst().agent.isCurtailing()).isTrue();

@@ -3,7 +3,7 @@ package io.gridshed.migration;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.proto.OwnershipGroup;
 import io.gridshed.core.region.proto.OwnershipList;
 import io.gridshed.core.region.proto.OwnershipPeriod;
@@ -64,7 +64,7 @@ record CellOwnershipStep(ReadingGrid grid) implements MigrationStep<RegionStateM
     /** Returns the end of the source's period for a release that no region has adopted yet. */
     long computeEndMillis(RegionModelV4.TransferRecord record) {
         long leaseEndMillis = Math.min(
-                record.getLastReleaseMillis() + ReadingMarkers.MAX_LEASE_MILLIS,
+                record.getLastReleaseMillis() + ControlTiming.MAX_LEASE.toMillis(),
                 record.hasReleaseConfirmedMillis() ? record.getReleaseConfirmedMillis() : Long.MAX_VALUE);
         return roundUp(Math.max(record.getTransferMillis(), leaseEndMillis));
     }

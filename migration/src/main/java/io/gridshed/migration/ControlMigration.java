@@ -41,6 +41,8 @@ public final class ControlMigration implements ReleasedStateMachine {
         steps.add(new DeviceColumnStep<>(part -> part, page -> page));
         steps.add(new ReplacedOptOutStep());
         steps.add(new CellOwnershipStep(grid));
+        steps.add(new PeriodStep());
+        steps.add(new UsageStep());
         return steps;
     }
 

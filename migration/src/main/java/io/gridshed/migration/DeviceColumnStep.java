@@ -16,7 +16,10 @@ import java.util.function.Function;
 record DeviceColumnStep<S, P>(Function<P, SnapshotPart> getPage, Function<SnapshotPart, P> wrapPage)
         implements MigrationStep<S, P> {
     /** The columns that {@link DeviceField} no longer has. Any other missing name fails the step. */
-    private static final Set<DeviceFieldV4> REMOVED_FIELDS = Set.of();
+    private static final Set<DeviceFieldV4> REMOVED_FIELDS = Set.of(
+            DeviceFieldV4.LAST_RELEASE_SECONDS,
+            DeviceFieldV4.PREVIOUS_RELEASE_SECONDS,
+            DeviceFieldV4.REST_DELAY_SECONDS);
 
     @Override
     public void convertState(S released, List<P> parts) {

@@ -64,7 +64,8 @@ public final class RandomMessages {
                         new ComfortLimit(drawInt(1000), drawInt(1000)),
                         drawTime(),
                         drawTime(),
-                        random.nextBoolean() ? 0 : drawTime()),
+                        // A payload without the only byte of an optional field would be valid.
+                        random.nextBoolean() ? 0 : Math.max(128, drawTime())),
                 drawTime());
     }
 

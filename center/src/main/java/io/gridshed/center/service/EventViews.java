@@ -16,8 +16,8 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.CommandedLoad;
 import io.gridshed.core.plan.PlanSolver;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventSteps;
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
@@ -192,7 +192,7 @@ final class EventViews {
     static boolean mayHaveLeases(EventRecord event, long nowMillis) {
         boolean wasChanged = event.getRevision() > 1
                 || event.getSharesMap().values().stream().anyMatch(Share::getIsCancelledLocally);
-        return wasChanged && nowMillis < EventTable.getHardEndMillis(event) + RegionEvent.MAX_LEASE_MILLIS;
+        return wasChanged && nowMillis < EventTable.getHardEndMillis(event) + ControlTiming.MAX_LEASE.toMillis();
     }
 
     static EventState getState(EventRecord event, long nowMillis) {

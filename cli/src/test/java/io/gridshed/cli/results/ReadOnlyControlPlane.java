@@ -1,9 +1,9 @@
 package io.gridshed.cli.results;
 
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.region.control.ControlPlane;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,8 +35,8 @@ interface ReadOnlyControlPlane extends ControlPlane {
     }
 
     @Override
-    default CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
-        throw new UnsupportedOperationException("The verifier appends no waivers");
+    default CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations) {
+        throw new UnsupportedOperationException("The verifier appends no confirmations");
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
@@ -199,7 +200,19 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     }
 
     synchronized void advanceTime(Duration duration) {
-        nowMillis += duration.toMillis();
+        RoaringBitmap unconfirmed = state.findUnconfirmedDevices();
+        if (!unconfirmed.isEmpty()) {
+            applyEntry(entry -> entry.getConfirmationsBuilder()
+                    .setDevices(Bitmaps.encodeBitmap(unconfirmed))
+                    .setObservedLogIndex(state.getAppliedIndex()));
+        }
+        long endMillis = nowMillis + duration.toMillis();
+        long renewalMillis = ControlTiming.RENEWAL_INTERVAL.toMillis();
+        while (nowMillis + renewalMillis < endMillis && state.isWorkDue(nowMillis + renewalMillis)) {
+            nowMillis += renewalMillis;
+            applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        }
+        nowMillis = endMillis;
         applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
     }
 

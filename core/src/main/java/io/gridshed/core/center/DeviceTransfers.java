@@ -8,7 +8,7 @@ import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -187,7 +187,7 @@ final class DeviceTransfers {
         closePeriod(
                 index,
                 Math.ceilDiv(
-                                nowMillis + ReadingMarkers.MAX_LEASE_MILLIS + OwnershipEnds.SKEW_MARGIN_MILLIS,
+                                nowMillis + ControlTiming.MAX_LEASE.toMillis() + OwnershipEnds.SKEW_MARGIN_MILLIS,
                                 HOUR_MILLIS)
                         * HOUR_MILLIS);
     }

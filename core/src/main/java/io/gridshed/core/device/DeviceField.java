@@ -20,18 +20,15 @@ public enum DeviceField {
     /** 1 or 0. */
     IS_OPTED_OUT_LOCALLY,
     SEASON_EVENT_COUNT,
-    /** Unsigned seconds since the Unix epoch, or 0. */
-    LAST_RELEASE_SECONDS,
+    /** The latest end of the curtailment periods that can no longer change, in unsigned seconds since the Unix epoch, or 0. */
+    LAST_CURTAILMENT_END_SECONDS,
     /** The ordinal of the metering kind. */
     METERING_KIND,
     REFRESH_SECONDS,
     /** This and the next hold the magnitude of a bound of the {@link MeterRange}, or 0 for its default. */
     METER_EXPORT_LIMIT_WATTS,
     METER_IMPORT_LIMIT_WATTS,
-    /** What {@link #LAST_RELEASE_SECONDS} returns to if the usage of a scheduled event is waived. */
-    PREVIOUS_RELEASE_SECONDS,
+
     /** 1 or 0. */
-    IS_METER_RANGE_KNOWN,
-    /** The time from {@link #LAST_RELEASE_SECONDS} to the release's confirmation, or the longest lease until there is one. */
-    REST_DELAY_SECONDS
+    IS_METER_RANGE_KNOWN
 }

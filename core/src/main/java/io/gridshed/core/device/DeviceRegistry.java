@@ -99,8 +99,8 @@ public interface DeviceRegistry {
     /** Returns the number of events that selected the device in its program's present season. */
     int getSeasonEventCount(int deviceIndex);
 
-    /** Returns when an event last released the device, rounded up to a second, or 0 if none did. */
-    long getLastReleaseMillis(int deviceIndex);
+    /** Returns the latest end of the device's closed and imported curtailment periods, rounded up to a second, or 0. */
+    long getLastCurtailmentEndMillis(int deviceIndex);
 
     DeviceRecord getDeviceRecord(int deviceIndex);
 

@@ -208,9 +208,22 @@ public final class DeviceTable {
         raiseValue(DeviceField.KEY_GENERATION, deviceIndex, device.getKeyGeneration());
     }
 
-    /** Raises the device's last release time to {@code timeMillis}, rounded up to a second. */
-    public void recordRelease(int deviceIndex, long timeMillis) {
-        raiseValue(DeviceField.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(timeMillis, 1000));
+    public long getLastCurtailmentEndMillis(int deviceIndex) {
+        return 1000 * Integer.toUnsignedLong(getValue(DeviceField.LAST_CURTAILMENT_END_SECONDS, deviceIndex));
+    }
+
+    /** Raises {@link #getLastCurtailmentEndMillis} to {@code endMillis}, rounded up to a second. */
+    public void recordCurtailmentEnd(int deviceIndex, long endMillis) {
+        raiseValue(DeviceField.LAST_CURTAILMENT_END_SECONDS, deviceIndex, (int) Math.ceilDiv(endMillis, 1000));
+    }
+
+    /** Lowers each device's {@link #getLastCurtailmentEndMillis} to {@code maxEndMillis}, rounded up to a second. */
+    public void clampCurtailmentEnds(long maxEndMillis) {
+        for (int deviceIndex = 0; deviceIndex < publishedCount; deviceIndex++) {
+            if (getLastCurtailmentEndMillis(deviceIndex) > maxEndMillis) {
+                setValue(DeviceField.LAST_CURTAILMENT_END_SECONDS, deviceIndex, (int) Math.ceilDiv(maxEndMillis, 1000));
+            }
+        }
     }
 
     /** Returns nothing for a device that has been owned ever since its first enrollment. */

@@ -155,8 +155,8 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
-    public long getLastReleaseMillis(int deviceIndex) {
-        return Integer.toUnsignedLong(getValue(DeviceField.LAST_RELEASE_SECONDS, deviceIndex)) * 1000;
+    public long getLastCurtailmentEndMillis(int deviceIndex) {
+        return table.get().getLastCurtailmentEndMillis(deviceIndex);
     }
 
     @Override

@@ -41,8 +41,8 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
                 resting.or(change.releasedDevices());
             }
         }
-        // A waived device counts as never selected. It is early in the order, so a postponed event takes it first.
-        RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.waived());
+        // An unstarted device counts as never selected. It is early in the order, so a postponed event takes it first.
+        RoaringBitmap used = RoaringBitmap.andNot(event.selectedDevices(), availability.unstarted());
         RoaringBitmap reusable = Bitmaps.filterBitmap(
                 RoaringBitmap.and(available, used),
                 deviceIndex -> index.getStartCount(deviceIndex) < MAXIMUM_START_COUNT

@@ -8,7 +8,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param eligible not assigned to the event, and acceptable to the state machine
  * @param usedByOthers used by a concurrent event, and so in neither arm unless the event holds them. It omits the
  *     devices that this event was the last to release.
- * @param waived selected by the event, but released before they began
+ * @param unstarted selected by the event, but released before they began
  * @param heldOut kept as controls of this or another event
  * @param reserve the part of {@code heldOut} that the event may take to avoid a shortfall; empty unless it is an emergency
  * @param isProvisional whether many devices have yet to report to a restarted node
@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 record Availability(
         RoaringBitmap eligible,
         RoaringBitmap usedByOthers,
-        RoaringBitmap waived,
+        RoaringBitmap unstarted,
         RoaringBitmap heldOut,
         RoaringBitmap reserve,
         boolean isProvisional) {
@@ -26,7 +26,7 @@ record Availability(
                 : new Availability(
                         RoaringBitmap.andNot(eligible, reserved),
                         usedByOthers,
-                        waived,
+                        unstarted,
                         heldOut,
                         reserve,
                         isProvisional);
@@ -34,6 +34,6 @@ record Availability(
 
     /** Returns the availability that results if no further device reports. */
     Availability toFinal() {
-        return new Availability(eligible, usedByOthers, waived, heldOut, reserve, false);
+        return new Availability(eligible, usedByOthers, unstarted, heldOut, reserve, false);
     }
 }

@@ -225,7 +225,10 @@ final class DeviceSelector {
         return new Availability(
                 eligible,
                 overlap.usedByOthers(),
-                state.getUsage(spec.getEventId()).waivedDevices(),
+                state.findEvent(spec.getEventId())
+                        .map(event -> RoaringBitmap.andNot(
+                                event.selectedDevices(), event.periods().devices()))
+                        .orElseGet(RoaringBitmap::new),
                 heldOut,
                 reserve,
                 isProvisional);

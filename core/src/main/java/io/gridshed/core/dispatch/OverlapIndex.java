@@ -22,14 +22,14 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class OverlapIndex {
     /** What one unfinished event contributes to the counts. */
-    private record Contribution(RegionEvent event, RoaringBitmap waived, RoaringBitmap used, Holdout holdout) {
+    private record Contribution(RegionEvent event, RoaringBitmap used, Holdout holdout) {
         /** A release, as by an opt-out, changes neither the used devices nor the holdout. */
         @SuppressWarnings("ReferenceEquality") // The parts of an event are immutable, so identity shows no change.
-        boolean isCurrent(RegionEvent current, RoaringBitmap currentWaived) {
+        boolean isCurrent(RegionEvent current) {
             return event.selectedDevices() == current.selectedDevices()
                     && event.design() == current.design()
                     && event.isRunning() == current.isRunning()
-                    && waived == currentWaived;
+                    && used == current.periods().devices();
         }
     }
 
@@ -59,7 +59,7 @@ final class OverlapIndex {
     private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
     private long indexedLogIndex = -1;
     private long holdoutKey;
-    private long waivedCount;
+    private long unstartedCount;
 
     OverlapIndex(RegionState state) {
         this.state = state;
@@ -71,10 +71,10 @@ final class OverlapIndex {
         return holdoutKey;
     }
 
-    /** Returns the number of waived devices, summed over all events. */
-    synchronized long getWaivedCount() {
+    /** Returns the number of selected devices without a period, summed over all events. */
+    synchronized long getUnstartedCount() {
         indexEvents();
-        return waivedCount;
+        return unstartedCount;
     }
 
     /** Returns how many unfinished events have used each of {@code devices}. */
@@ -116,7 +116,8 @@ final class OverlapIndex {
                 continue;
             }
             for (int i = 0; i < strata.getStratumCount() && !event.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
-                finished.used.or(RoaringBitmap.and(strata.getMembers(i), findUsedDevices(event)));
+                finished.used.or(
+                        RoaringBitmap.and(strata.getMembers(i), event.periods().devices()));
             }
         }
         return new Overlap(
@@ -131,20 +132,20 @@ final class OverlapIndex {
         if (appliedIndex == indexedLogIndex) {
             return;
         }
-        waivedCount = 0;
+        unstartedCount = 0;
         long unusedKey = state.getEpoch();
         HoldoutDesign shared = null;
         for (RegionEvent event : state.getEvents()) {
             if (event.selectedDevices().isEmpty()) {
                 continue;
             }
-            RoaringBitmap waived = state.getUsage(event.getEventId()).waivedDevices();
-            waivedCount += waived.getLongCardinality();
+            unstartedCount += event.selectedDevices().getLongCardinality()
+                    - event.periods().devices().getLongCardinality();
             Contribution previous = contributionsByEventId.get(event.getEventId());
             if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
                 shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
-                if (previous == null || !previous.isCurrent(event, waived)) {
-                    var next = new Contribution(event, waived, findUsedDevices(event), findHoldout(event));
+                if (previous == null || !previous.isCurrent(event)) {
+                    var next = new Contribution(event, event.periods().devices(), findHoldout(event));
                     replaceContribution(previous, next);
                     contributionsByEventId.put(event.getEventId(), next);
                 }
@@ -159,11 +160,6 @@ final class OverlapIndex {
         }
         holdoutKey = shared == null ? HashCommon.murmurHash3(unusedKey) : shared.getKey();
         indexedLogIndex = appliedIndex;
-    }
-
-    private RoaringBitmap findUsedDevices(RegionEvent event) {
-        return RoaringBitmap.andNot(
-                event.selectedDevices(), state.getUsage(event.getEventId()).waivedDevices());
     }
 
     private void replaceContribution(@Nullable Contribution known, Contribution next) {
@@ -185,7 +181,7 @@ final class OverlapIndex {
     }
 
     private static Contribution createEmptyContribution(RegionEvent event) {
-        return new Contribution(event, new RoaringBitmap(), new RoaringBitmap(), Holdout.NONE);
+        return new Contribution(event, new RoaringBitmap(), Holdout.NONE);
     }
 
     private static Holdout findHoldout(RegionEvent event) {

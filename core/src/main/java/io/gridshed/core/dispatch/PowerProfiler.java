@@ -23,9 +23,7 @@ public final class PowerProfiler {
         registry = state.getRegistry();
         usedDevices = BitSetUtil.bitsetOf(RoaringBitmap.or(state.getEvents().stream()
                 .filter(event -> event.getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                .map(event -> RoaringBitmap.andNot(
-                        event.selectedDevices(),
-                        state.getUsage(event.getEventId()).waivedDevices()))
+                .map(event -> event.periods().devices())
                 .iterator()));
     }
 

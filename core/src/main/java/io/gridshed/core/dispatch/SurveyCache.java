@@ -38,8 +38,8 @@ final class SurveyCache {
 
     private static final long BURST_DURATION_MILLIS = 4000;
 
-    /** A waiver discards the entry, since it can end the rest of many devices at once. */
-    private record Entry(EventScope scope, long waivedCount, CandidateTable table, CandidateSurvey survey) {}
+    /** A removed period discards the entry, since a confirmed cancel can make many devices eligible at once. */
+    private record Entry(EventScope scope, long unstartedCount, CandidateTable table, CandidateSurvey survey) {}
 
     private final RegionState state;
     private final OverlapIndex overlaps;
@@ -83,11 +83,11 @@ final class SurveyCache {
     private CandidateSurvey refreshSurvey(EventSpec spec, long nowMillis) {
         CandidateTable table = state.getCandidateTable();
         long holdoutKey = overlaps.getHoldoutKey();
-        long waivedCount = overlaps.getWaivedCount();
+        long unstartedCount = overlaps.getUnstartedCount();
         CandidateScan scan = CandidateScan.scanScope(state, overlaps, spec, new RoaringBitmap(), nowMillis);
         var entry = new Entry(
                 spec.getScope(),
-                waivedCount,
+                unstartedCount,
                 table,
                 CandidateSurvey.takeSurvey(state, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
         if (isWholeRegion(spec)) {
@@ -140,7 +140,7 @@ final class SurveyCache {
         CandidateSurvey survey = entry.survey();
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
                 && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
-                && entry.waivedCount() == overlaps.getWaivedCount()
+                && entry.unstartedCount() == overlaps.getUnstartedCount()
                 && getPresenceChange(entry) <= MAXIMUM_CHANGE
                 && !hasPowerChanged(entry, MAXIMUM_CHANGE);
     }

@@ -2,10 +2,15 @@ package io.gridshed.core.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -57,5 +62,14 @@ public final class Bitmaps {
             passed.addN(batch, 0, passedCount);
         }
         return passed;
+    }
+
+    /** Groups the elements by {@code computeKey}, in ascending order of the keys. */
+    public static Map<Long, RoaringBitmap> groupBitmap(RoaringBitmap bitmap, IntToLongFunction computeKey) {
+        Long2ObjectMap<RoaringBitmap> groups = new Long2ObjectOpenHashMap<>();
+        bitmap.forEach((int element) -> groups.computeIfAbsent(
+                        computeKey.applyAsLong(element), (long _) -> new RoaringBitmap())
+                .add(element));
+        return new TreeMap<>(groups);
     }
 }

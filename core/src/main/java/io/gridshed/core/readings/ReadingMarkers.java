@@ -1,6 +1,5 @@
 package io.gridshed.core.readings;
 
-import io.gridshed.core.region.ControlTiming;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 
@@ -9,9 +8,6 @@ import io.gridshed.protocol.message.SequenceNumber;
  * A marker has epoch 0, and an index above every log index.
  */
 public final class ReadingMarkers {
-    /** A device that receives nothing more from its region obeys it for at most this long. */
-    public static final long MAX_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
     /** The reading is a part of an imported or corrected row that covers several intervals.  */
     public static final long SPLIT_ROW_INDEX = 1L << 48;

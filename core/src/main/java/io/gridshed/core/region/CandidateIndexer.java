@@ -77,8 +77,7 @@ final class CandidateIndexer {
 
     private void addEvent(TrackedEvent tracked, int[] useCounts) {
         RegionEvent event = tracked.event();
-        RoaringBitmap used = RoaringBitmap.and(range, event.selectedDevices());
-        used.andNot(tracked.usage().waivedDevices());
+        RoaringBitmap used = RoaringBitmap.and(range, event.periods().devices());
         used.forEach((int deviceIndex) -> useCounts[deviceIndex - firstDeviceIndex]++);
         sets.used().or(used);
         sets.assigned().or(RoaringBitmap.and(range, event.assignedDevices()));

@@ -21,6 +21,9 @@ public final class ControlTiming {
 
     public static final Duration LEASE_STAGGER = Duration.ofMinutes(5);
 
+    /** The longest time for which a device stays curtailed after the last command that it received. */
+    public static final Duration MAX_LEASE = MIN_LEASE.plus(LEASE_STAGGER);
+
     public static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(3);
 
     /**
@@ -28,6 +31,12 @@ public final class ControlTiming {
      * It covers the round and {@link #DELIVERY_TIMEOUT}.
      */
     public static final Duration HANDOVER_LEAD = DELIVERY_TIMEOUT.multipliedBy(2);
+
+    /**
+     * A device is released if this much time has passed since its command and its {@code start_by} without a logged confirmation. That protects
+     * firmware that ignores the field. The timeout outlasts a failover, which must not release the devices of an emergency.
+     */
+    public static final Duration START_CONFIRMATION_TIMEOUT = Duration.ofMinutes(1);
 
     private ControlTiming() {}
 }

@@ -20,7 +20,7 @@ final class Eligibility {
     private final boolean hasOtherEvents;
     private final IntPredicate scopeFilter;
     private final Int2ObjectMap<Program> programs;
-    private final RoaringBitmap chargedDevices;
+    private final RoaringBitmap countedDevices;
     private final RoaringBitmap exhaustedDevices;
 
     Eligibility(RegionData data, EventSpec spec, long timeMillis) {
@@ -33,18 +33,14 @@ final class Eligibility {
         scopeFilter = ScopeFilter.createFilter(spec.getScope(), data.devices);
         programs = data.programs.indexProgramsByValue();
         Optional<TrackedEvent> ownEvent = data.events.findEvent(eventId);
-        chargedDevices = ownEvent.map(TrackedEvent::findChargedDevices).orElseGet(RoaringBitmap::new);
+        countedDevices = ownEvent.map(own ->
+                        own.event().periods().findDevices(spec.getPosition().getOccurrenceLogIndex()))
+                .orElseGet(RoaringBitmap::new);
         exhaustedDevices =
                 ownEvent.map(own -> own.findExhaustedDevices(timeMillis)).orElseGet(RoaringBitmap::new);
-
-        data.adoptedCharges.getLimitCohorts(eventId).forEach(this::addCharges);
-    }
-
-    private void addCharges(long limitEndMillis, RoaringBitmap devices) {
-        chargedDevices.or(devices);
-        if (limitEndMillis <= timeMillis) {
-            exhaustedDevices.or(devices);
-        }
+        // A device takes part in an event in one region only, so no duration limit has to follow a move.
+        exhaustedDevices.or(data.importedPeriods.findDevices(
+                eventId, ownEvent.map(TrackedEvent::getResumeMillis).orElse(0L)));
     }
 
     /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
@@ -52,8 +48,9 @@ final class Eligibility {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
         unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
         unrestricted.andNot(exhaustedDevices);
+        var rests = new RestRule(data, spec, timeMillis, unrestricted);
         // Most devices pass, and adding a device to a bitmap costs more than checking it.
-        unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isEligible(deviceIndex)));
+        unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isEligible(deviceIndex, rests)));
         return unrestricted;
     }
 
@@ -76,17 +73,17 @@ final class Eligibility {
         return programs.get(data.devices.getValue(DeviceField.PROGRAM, deviceIndex));
     }
 
-    private boolean isEligible(int deviceIndex) {
+    private boolean isEligible(int deviceIndex, RestRule rests) {
         return data.registry.isOwned(deviceIndex)
                 && data.registry.getOwnershipStartMillis(deviceIndex) <= timeMillis
                 && data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
                 && scopeFilter.test(deviceIndex)
-                && (programs.isEmpty() || isWithinProgramLimits(deviceIndex))
-                && (!hasOtherEvents || isObtainable(deviceIndex));
+                && (programs.isEmpty() || isWithinProgramLimits(deviceIndex, rests))
+                && (!hasOtherEvents || isObtainable(deviceIndex, rests));
     }
 
     /** Returns whether no other event holds the device, or this one may take it from that event. */
-    private boolean isObtainable(int deviceIndex) {
+    private boolean isObtainable(int deviceIndex, RestRule rests) {
         Shadow shadow = data.shadows.getShadow(deviceIndex);
         if (!isAssigned(shadow) || shadow.getEventId().equals(eventId)) {
             return true;
@@ -94,14 +91,8 @@ final class Eligibility {
         RegionEvent holder =
                 data.events.findEvent(shadow.getEventId()).orElseThrow().event();
         boolean hasHigherPriority = spec.getPriority() > holder.getSpec().getPriority();
-        return isObtainableFrom(holder, deviceIndex, hasHigherPriority);
-    }
-
-    /** Under a program with a rest, a device is taken either without a break or after that rest. */
-    private boolean isObtainableFrom(RegionEvent holder, int deviceIndex, boolean hasHigherPriority) {
-        long endMillis = getHeldUntilMillis(data, deviceIndex);
         long restMillis = getProgram(deviceIndex).getMinRestMillis();
-        if (restMillis == 0 || getReturnMillis(holder, deviceIndex, endMillis) + restMillis <= timeMillis) {
+        if (restMillis == 0 || rests.hasRested(deviceIndex, restMillis)) {
             boolean isRestoring =
                     !holder.isRunning() || timeMillis >= holder.getSpec().getEndMillis();
             return hasHigherPriority
@@ -109,28 +100,9 @@ final class Eligibility {
                     // The holder will have finished, and the rest counts from then.
                     || holder.getHardEndMillis() + restMillis < timeMillis;
         }
-        // A postponement interrupts a curtailment, so a device that had begun cannot be taken without a break.
-        if (data.shadows.getShadow(deviceIndex).getNotBeforeMillis() > timeMillis
-                && data.events
-                                .findEvent(holder.getEventId())
-                                .orElseThrow()
-                                .usage()
-                                .getBeginMillis(deviceIndex)
-                        <= timeMillis) {
-            return false;
-        }
         long sendMillis =
                 Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);
-        return hasHigherPriority && sendMillis + ControlTiming.DELIVERY_TIMEOUT.toMillis() < endMillis;
-    }
-
-    /** Returns when an online device returns. A revision that moves {@code endMillis} into the past acts only when it is applied. */
-    private long getReturnMillis(RegionEvent holder, int deviceIndex, long endMillis) {
-        long latestMillis = Math.min(
-                holder.revisions().getLast().timeMillis(), getLimitEndMillis(data.shadows.getShadow(deviceIndex)));
-        return endMillis >= latestMillis
-                ? endMillis
-                : Math.clamp(new CommandTimes(holder).getRestoreMillis(deviceIndex), endMillis, latestMillis);
+        return hasHigherPriority && rests.canContinue(deviceIndex, restMillis, sendMillis);
     }
 
     /**
@@ -181,25 +153,13 @@ final class Eligibility {
                 && program.getSeasonStartMillis() <= timeMillis;
     }
 
-    private boolean isCurtailed(int deviceIndex) {
-        return data.shadows.getShadow(deviceIndex).getNotBeforeMillis() <= timeMillis
-                && timeMillis < getHeldUntilMillis(data, deviceIndex);
-    }
-
-    private boolean isWithinProgramLimits(int deviceIndex) {
+    private boolean isWithinProgramLimits(int deviceIndex, RestRule rests) {
         Program program = getProgram(deviceIndex);
         boolean isSeasonLimitReached = program.getMaxEventsPerSeason() > 0
                 && data.registry.getSeasonEventCount(deviceIndex) >= program.getMaxEventsPerSeason()
-                && !chargedDevices.contains(deviceIndex)
+                && !countedDevices.contains(deviceIndex)
                 && !isNewSeason(program);
-        // Rest separates different events. Rounds of one event have their own minimum off time.
-        boolean isResting = program.getMinRestMillis() > 0
-                && RestPeriods.getStartMillis(data.devices, deviceIndex) + program.getMinRestMillis() > timeMillis
-                && (eventId.isEmpty()
-                        || !data.shadows.getShadow(deviceIndex).getEventId().equals(eventId));
         return !isSeasonLimitReached
-                && (!isResting
-                        // Its event has added it again since the release, so isObtainableFrom decides.
-                        || isCurtailed(deviceIndex));
+                && (program.getMinRestMillis() == 0 || !rests.isResting(deviceIndex, program.getMinRestMillis()));
     }
 }

@@ -1,7 +1,6 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -30,7 +29,7 @@ final class EnrollmentApplier {
                 context.createShadow(ShadowKind.SHADOW_KIND_ENROLLMENT).build();
         int firstNewIndex = data.registry.getDeviceCount();
         Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
-        Map<String, RoaringBitmap> joinedByProgram = new LinkedHashMap<>();
+        var joinedProgram = new RoaringBitmap();
         var reassigned = new RoaringBitmap();
         for (DeviceRecord record : data.devices.prefetchRecords(records)) {
             int previousCount = data.devices.getDeviceIds().getCount();
@@ -46,9 +45,7 @@ final class EnrollmentApplier {
                 if (!stored.equals(record)) {
                     updates.put(deviceIndex, record);
                     if (!stored.getProgram().equals(record.getProgram())) {
-                        joinedByProgram
-                                .computeIfAbsent(record.getProgram(), _ -> new RoaringBitmap())
-                                .add(deviceIndex);
+                        joinedProgram.add(deviceIndex);
                     }
                     if (!getCommandFields(stored).equals(getCommandFields(record))) {
                         reassigned.add(deviceIndex);
@@ -56,14 +53,10 @@ final class EnrollmentApplier {
                 }
             }
         }
-        RoaringBitmap releasedIntoProgram = Bitmaps.filterBitmap(
-                RoaringBitmap.or(joinedByProgram.values().iterator()),
-                deviceIndex -> Eligibility.isAssigned(data.shadows.getShadow(deviceIndex)));
         // Curtailments are derived from the columns, so the release must be visible before they change.
         data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
         updates.forEach(recordWriter::setRecord);
-        RestPeriods.awaitConfirmations(data.devices, data.programs.filterDevicesWithRest(releasedIntoProgram));
-        joinedByProgram.forEach(data.programs::recountMembers);
+        data.programs.recountMembers(joinedProgram);
         int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);
         data.restrictions.coverDevices(reassigned, data.registry);

@@ -6,7 +6,6 @@ import static io.gridshed.core.format.Bitmaps.encodeBitmap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
-import io.gridshed.core.region.proto.BeginCohort;
 import io.gridshed.core.region.proto.LimitCohort;
 import io.gridshed.core.region.proto.StoredChange;
 import io.gridshed.core.region.proto.StoredEvent;
@@ -25,12 +24,9 @@ final class EventCodec {
                 .setControllerState(event.controllerState())
                 .setAssignedDevices(encodeBitmap(event.assignedDevices()))
                 .setSelectedDevices(encodeBitmap(event.selectedDevices()))
-                .setWaivedDevices(encodeBitmap(tracked.usage().waivedDevices()))
+                .setPeriods(event.periods().encodePeriods())
                 .setSchedule(tracked.schedule());
-        tracked.usage()
-                .beginCohorts()
-                .forEach((beginMillis, devices) -> stored.addBeginCohorts(
-                        BeginCohort.newBuilder().setBeginMillis(beginMillis).setDevices(encodeBitmap(devices))));
+
         event.revisions().forEach(revision -> stored.addRevisions(encodeRevision(revision)));
         event.changes().forEach(change -> stored.addChanges(encodeChange(change)));
         int changeIndex = 0;
@@ -77,15 +73,9 @@ final class EventCodec {
                 stored.getDesign(),
                 stored.getControllerState(),
                 decodeBitmap(stored.getAssignedDevices()),
-                decodeBitmap(stored.getSelectedDevices()));
-        var usage = new EventUsage(
-                decodeBitmap(stored.getWaivedDevices()),
-                stored.getBeginCohortsList().stream()
-                        .collect(ImmutableSortedMap.toImmutableSortedMap(
-                                Long::compare,
-                                BeginCohort::getBeginMillis,
-                                cohort -> decodeBitmap(cohort.getDevices()))));
-        return new TrackedEvent(event, stored.getSchedule(), cohorts.buildOrThrow(), usage);
+                decodeBitmap(stored.getSelectedDevices()),
+                EventPeriods.decodePeriods(stored.getPeriods()));
+        return new TrackedEvent(event, stored.getSchedule(), cohorts.buildOrThrow());
     }
 
     private static StoredRevision encodeRevision(EventRevision revision) {

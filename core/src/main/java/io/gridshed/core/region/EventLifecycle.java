@@ -189,7 +189,7 @@ final class EventLifecycle {
                 .setRestoreWindowMillis(hardEndMillis - endMillis);
     }
 
-    /** Returns the devices that a ramp leaves out. They have no load to return, and their release can waive their charge. */
+    /** Returns the devices that a ramp leaves out. They have no load to return, and a confirmed release removes their period. */
     private RoaringBitmap findUnstartedDevices(RegionEvent event, EventSpec cancel) {
         return cancel.getCancelRampMillis() == 0
                 ? new RoaringBitmap()
@@ -206,7 +206,7 @@ final class EventLifecycle {
                 || ResumeRule.isResumeDue(tracked, timeMillis)
                 || isRenewalDue(tracked, timeMillis)
                 || RoaringBitmap.intersects(
-                        tracked.findExhaustedDevices(timeMillis),
+                        tracked.findDevicesToRelease(timeMillis),
                         tracked.event().assignedDevices());
     }
 
@@ -224,7 +224,9 @@ final class EventLifecycle {
         }
         if (ResumeRule.isResumeDue(tracked, timeMillis)) {
             EventSpec step = createSelector(event.getSpec()).selectResumedStep();
-            tracked = tracked.withRevision(createRunningRevision(step))
+            // Each occurrence has its own duration limits.
+            tracked = tracked.withoutLimits(event.selectedDevices())
+                    .withRevision(createRunningRevision(step))
                     .withSchedule(tracked.schedule().toBuilder()
                             .setFinishMillis(RegionEvent.computeScheduledHardEndMillis(step)));
         } else if (isStepDue(event, timeMillis)) {
@@ -238,7 +240,7 @@ final class EventLifecycle {
         }
         tracked = data.events.releaseDevices(
                 tracked,
-                tracked.findExhaustedDevices(timeMillis),
+                tracked.findDevicesToRelease(timeMillis),
                 AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT,
                 context);
         data.events.putEvent(isRenewalDue(tracked, timeMillis) ? renewLeases(tracked) : tracked);
@@ -288,9 +290,7 @@ final class EventLifecycle {
         long effectiveMillis = Math.max(beginMillis, context.timeMillis());
         boolean isAdvanced = effectiveMillis < previousBeginMillis;
         Map<Long, RoaringBitmap> lowered = isAdvanced ? findLoweredLimits(amended, effectiveMillis) : Map.of();
-        if (isAdvanced) {
-            amended = amended.withUsage(amended.usage().withAmendedBegin(beginMillis));
-        }
+
         UnaryOperator<Shadow> reissueCommand = shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
                     .setEventRevision(spec.getRevision())
@@ -358,8 +358,7 @@ final class EventLifecycle {
 
     /** Lets the event run out its present leases, and finishes it when the last of them has expired. */
     private TrackedEvent suspendRenewals(TrackedEvent tracked) {
-        long lastExpiryMillis = context.timeMillis()
-                + ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
+        long lastExpiryMillis = context.timeMillis() + ControlTiming.MAX_LEASE.toMillis();
         return tracked.withSchedule(tracked.schedule().toBuilder()
                 .setIsRenewalSuspended(true)
                 .setFinishMillis(Math.min(lastExpiryMillis, tracked.schedule().getFinishMillis())));

@@ -4,7 +4,6 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.ShadowKind;
@@ -23,21 +22,20 @@ import org.roaringbitmap.RoaringBitmap;
  * with {@link #publishEvents}, so nobody observes a half-applied entry. An entry stages each event at most once.
  */
 final class EventStore {
-    private final DeviceTable devices;
+
     private final ShadowStore shadows;
-    private final UnaryOperator<RoaringBitmap> filterDevicesWithRest;
+
     private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
     private final Map<Release, RoaringBitmap> stagedReleases = new LinkedHashMap<>();
     private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
     private volatile ImmutableList<RegionEvent> eventList = ImmutableList.of();
     private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
+    private volatile ImmutableList<TrackedEvent> eventsWithOpenPeriods = ImmutableList.of();
 
     /** The changes of a batch that release devices for one cause share one record in the history. */
     private record Release(String eventId, AssignmentCause cause, EntryContext context) {}
 
-    EventStore(DeviceTable devices, ShadowStore shadows, UnaryOperator<RoaringBitmap> filterDevicesWithRest) {
-        this.filterDevicesWithRest = filterDevicesWithRest;
-        this.devices = devices;
+    EventStore(ShadowStore shadows) {
         this.shadows = shadows;
     }
 
@@ -53,6 +51,10 @@ final class EventStore {
         return unfinishedEvents;
     }
 
+    ImmutableList<TrackedEvent> getEventsWithOpenPeriods() {
+        return eventsWithOpenPeriods;
+    }
+
     void putEvent(TrackedEvent tracked) {
         String eventId = tracked.event().getEventId();
         if (stagedEvents.put(eventId, tracked) != null) {
@@ -60,11 +62,14 @@ final class EventStore {
         }
     }
 
-    /** Stages a change of the usage of a known event. An entry may call this repeatedly. */
-    void updateUsage(String eventId, UnaryOperator<EventUsage> deriveUsage) {
-        TrackedEvent tracked =
-                stagedEvents.getOrDefault(eventId, findEvent(eventId).orElseThrow());
-        stagedEvents.put(eventId, tracked.withUsage(deriveUsage.apply(tracked.usage())));
+    /** Returns a known event with the changes that the entry has staged. */
+    TrackedEvent getStagedEvent(String eventId) {
+        return stagedEvents.getOrDefault(eventId, findEvent(eventId).orElseThrow());
+    }
+
+    /** Stages a further change of a known event. An entry may call this repeatedly. */
+    void updateEvent(String eventId, UnaryOperator<TrackedEvent> change) {
+        stagedEvents.put(eventId, change.apply(getStagedEvent(eventId)));
     }
 
     /** Returns the events that were staged. */
@@ -85,6 +90,9 @@ final class EventStore {
         eventList = events.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         unfinishedEvents = events.values().stream()
                 .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .collect(toImmutableList());
+        eventsWithOpenPeriods = events.values().stream()
+                .filter(tracked -> tracked.event().periods().hasOpenCohorts())
                 .collect(toImmutableList());
         ImmutableList<RegionEvent> published =
                 stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
@@ -129,16 +137,16 @@ final class EventStore {
         return recordRelease(tracked, released, cause, context);
     }
 
-    /** Writes the shadows and rest times of a release, but not the event's history. */
+    /** Writes the shadows of a release, but not the event's history. */
     void commandRelease(RegionEvent event, RoaringBitmap released, EntryContext context) {
         shadows.commandDevices(
                 released,
                 context.createShadow(ShadowKind.SHADOW_KIND_RELEASE)
                         .setEventId(event.getEventId())
                         .setEventRevision(event.getSpec().getRevision())
+                        .setRestoreStartMillis(context.timeMillis())
+                        .setLimitEndMillis(RoundApplier.NO_LIMIT)
                         .build());
-        released.forEach((int deviceIndex) -> devices.recordRelease(deviceIndex, context.timeMillis()));
-        RestPeriods.awaitConfirmations(devices, filterDevicesWithRest.apply(released));
     }
 
     /** Adds a release to the event's history, and leaves the shadows to the caller. */

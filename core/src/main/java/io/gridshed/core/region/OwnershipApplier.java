@@ -59,7 +59,6 @@ final class OwnershipApplier {
                         .setOptOutCounter(data.registry.getOptOutCounter(deviceIndex))
                         .setIsOptedOutLocally(data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0)
                         .addAllRestrictions(restrictionsByDevice.getOrDefault(deviceIndex, List.of()))));
-        new UsageTransfer(data, context).exportUsage(leaving, records);
         records.forEach((deviceIndex, record) -> {
             data.devices.putOwnership(Ownership.newBuilder()
                     .setDeviceIndex(deviceIndex)
@@ -76,15 +75,21 @@ final class OwnershipApplier {
 
     /** Ends the open periods of released devices, which completes their transfer records. */
     ControlResult closePeriods(CloseOwnershipEntry entry) {
+        new ConfirmationApplier(data, context)
+                .confirmDevices(Bitmaps.decodeBitmap(entry.getConfirmedDevices()), entry.getObservedLogIndex());
         for (CloseOwnershipEntry.Cohort cohort : entry.getCohortsList()) {
-            for (int deviceIndex : Bitmaps.decodeBitmap(cohort.getDevices())) {
+            RoaringBitmap devices = Bitmaps.decodeBitmap(cohort.getDevices());
+            Map<Integer, TransferRecord> usage = new UsageTransfer(data).exportUsage(devices);
+            for (int deviceIndex : devices) {
                 Ownership ownership = data.devices.findOwnership(deviceIndex).orElse(Ownership.getDefaultInstance());
                 if (ownership.hasTransferRecord()
                         && ownership.getReleaseLogIndex() <= entry.getObservedLogIndex()
                         && !data.registry.getOwnershipPeriods(deviceIndex).isClosed()) {
                     // Another thread that finds the period closed must find the complete record.
                     Ownership.Builder closed = ownership.toBuilder();
-                    closed.getTransferRecordBuilder().setTransferMillis(cohort.getEndMillis());
+                    closed.getTransferRecordBuilder()
+                            .mergeFrom(usage.get(deviceIndex))
+                            .setTransferMillis(cohort.getEndMillis());
                     data.devices.putOwnership(closed.build());
                     data.devices
                             .getOwnershipTable()
@@ -170,7 +175,11 @@ final class OwnershipApplier {
                 }
             }
         }
-        new UsageTransfer(data, context).importUsage(records);
+        new UsageTransfer(data).importUsage(records);
+        // This discards the record with which a device last left the region.
+        records.keySet()
+                .forEach(deviceIndex -> data.devices.putOwnership(
+                        Ownership.newBuilder().setDeviceIndex(deviceIndex).build()));
         devicesByRestriction.forEach(data.restrictions::addRestriction);
         data.restrictions.coverDevices(adopted, data.registry);
         renumbered.andNot(data.events.releaseFromAllEvents(

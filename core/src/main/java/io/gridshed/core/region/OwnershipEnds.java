@@ -4,11 +4,11 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.MessageLists;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.region.proto.CloseOwnershipEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,16 +48,15 @@ public record OwnershipEnds(RegionStateMachine state, RegistryChange change) {
         // A lost log may have curtailed any device. Its gap has no end until the rebuild has finished.
         long lostLeaseEndMillis = state.getLogGaps().stream()
                 .mapToLong(gap ->
-                        (gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis()) + ReadingMarkers.MAX_LEASE_MILLIS)
+                        (gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis()) + ControlTiming.MAX_LEASE.toMillis())
                 .reduce(nowMillis, Math::max);
+        Int2LongMap curtailmentEndsMillis = state.getLastCurtailmentEndsMillis(devices);
         long intervalMillis = intervalSeconds * 1000L;
         Map<Long, RoaringBitmap> devicesByEnd = new TreeMap<>();
         for (int deviceIndex : devices) {
             long lastMillis = confirmed.contains(deviceIndex)
                     ? nowMillis
-                    : Math.max(
-                            lostLeaseEndMillis,
-                            registry.getLastReleaseMillis(deviceIndex) + ReadingMarkers.MAX_LEASE_MILLIS);
+                    : Math.max(lostLeaseEndMillis, curtailmentEndsMillis.get(deviceIndex));
             devicesByEnd
                     .computeIfAbsent(
                             ((lastMillis + SKEW_MARGIN_MILLIS) / intervalMillis + 1) * intervalMillis,
@@ -66,7 +65,8 @@ public record OwnershipEnds(RegionStateMachine state, RegistryChange change) {
         }
         devicesByEnd.forEach((endMillis, cohort) ->
                 entry.addCohortsBuilder().setEndMillis(endMillis).setDevices(Bitmaps.encodeBitmap(cohort)));
-        return Optional.of(entry.build());
+        return Optional.of(
+                entry.setConfirmedDevices(Bitmaps.encodeBitmap(confirmed)).build());
     }
 
     /** Returns {@code result} with the stored transfer records, so that a repeated change gets the same answer. Call it once their periods have ends. */

@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.format.Bitmaps;
@@ -11,19 +12,18 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Programs and their seasons. The apply thread writes; any thread reads. */
 final class ProgramStore {
     private final DeviceTable devices;
-    private final EventStore events;
+    private final SeasonCounter counter;
     private volatile ImmutableMap<String, StoredProgram> programs = ImmutableMap.of();
 
-    ProgramStore(DeviceTable devices, EventStore events) {
+    ProgramStore(DeviceTable devices, SeasonCounter counter) {
         this.devices = devices;
-        this.events = events;
+        this.counter = counter;
     }
 
     Program getProgram(String name) {
@@ -55,16 +55,11 @@ final class ProgramStore {
     /** Groups {@code members} by the end of a curtailment from {@code beginMillis} that lasts their program's whole limit. */
     Map<Long, RoaringBitmap> groupByLimitEnd(RoaringBitmap members, long beginMillis) {
         Int2ObjectMap<Program> index = indexProgramsByValue();
-        Map<Long, RoaringBitmap> cohorts = new TreeMap<>();
-        members.forEach((int deviceIndex) -> {
+        return Bitmaps.groupBitmap(members, deviceIndex -> {
             long durationMillis = index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
                     .getMaxEventDurationMillis();
-            cohorts.computeIfAbsent(
-                            durationMillis == 0 ? RoundApplier.NO_LIMIT : beginMillis + durationMillis,
-                            _ -> new RoaringBitmap())
-                    .add(deviceIndex);
+            return durationMillis == 0 ? RoundApplier.NO_LIMIT : beginMillis + durationMillis;
         });
-        return cohorts;
     }
 
     /** Returns the start of the season that the program's counts are of, or 0 if none has begun. */
@@ -74,17 +69,33 @@ final class ProgramStore {
         return stored.getIsSeasonPending() || startMillis == 0 ? stored.getPreviousSeasonStartMillis() : startMillis;
     }
 
-    /** Counts the events of devices that have joined a program from the start of its season. */
-    void recountMembers(String name, RoaringBitmap joined) {
-        long startMillis = getSeasonStartMillis(name);
-        if (startMillis != 0) {
-            SeasonCounter.recountEvents(devices, events, joined, startMillis);
-        }
+    /** Counts the events of devices that have joined a program or the region, from the start of their seasons. */
+    void recountMembers(RoaringBitmap joined) {
+        groupBySeasonStart(joined).forEach((startMillis, members) -> counter.recountEvents(members, startMillis));
+    }
+
+    /** Updates the counts of {@code changed} after a change of one event's periods. */
+    void updateSeasonCounts(EventPeriods before, EventPeriods after, RoaringBitmap changed) {
+        long lastStartMillis =
+                programs.keySet().stream().mapToLong(this::getSeasonStartMillis).reduce(0, Math::max);
+        // Nearly every event lies within the season of every program, so no device's program needs to be read.
+        boolean isInAllSeasons = Iterables.all(
+                Iterables.concat(before.getCohorts(), after.getCohorts()),
+                cohort -> cohort.getStartMillis() >= lastStartMillis);
+        (isInAllSeasons ? Map.of(lastStartMillis, changed) : groupBySeasonStart(changed))
+                .forEach((startMillis, members) -> counter.updateCounts(before, after, members, startMillis));
+    }
+
+    private Map<Long, RoaringBitmap> groupBySeasonStart(RoaringBitmap members) {
+        Int2ObjectMap<Program> index = indexProgramsByValue();
+        return Bitmaps.groupBitmap(
+                members,
+                deviceIndex -> getSeasonStartMillis(index.get(devices.getValue(DeviceField.PROGRAM, deviceIndex))
+                        .getName()));
     }
 
     void putProgram(Program program, EntryContext context) {
         startDueSeasons(context);
-        StoredProgram previous = programs.get(program.getName());
         long startMillis = program.getSeasonStartMillis();
         StoredProgram.Builder stored = StoredProgram.newBuilder().setProgram(program);
         long countedFromMillis = getSeasonStartMillis(program.getName());
@@ -103,7 +114,7 @@ final class ProgramStore {
             if (isSeasonDue(stored, context.timeMillis())) {
                 Program program = stored.getProgram();
                 RoaringBitmap members = devices.findDevicesByName(DeviceField.PROGRAM, List.of(program.getName()));
-                SeasonCounter.recountEvents(devices, events, members, program.getSeasonStartMillis());
+                counter.recountEvents(members, program.getSeasonStartMillis());
                 storeProgram(stored.toBuilder().setIsSeasonPending(false).build());
             }
         }

@@ -24,10 +24,11 @@ final class RegionData {
     final DeviceTable devices = new DeviceTable();
     final DeviceRegistry registry = new DeviceTableView(() -> devices);
     final ShadowStore shadows = new ShadowStore();
-    final EventStore events = new EventStore(devices, shadows, this::filterDevicesWithRest);
-    final ProgramStore programs = new ProgramStore(devices, events);
+    final EventStore events = new EventStore(shadows);
+    final ImportedPeriods importedPeriods = new ImportedPeriods();
+    final ProgramStore programs = new ProgramStore(devices, new SeasonCounter(devices, events, importedPeriods));
+    final PeriodStore periods = new PeriodStore(devices, shadows, events, programs);
     final RestrictionStore restrictions = new RestrictionStore();
-    final AdoptedChargeStore adoptedCharges = new AdoptedChargeStore();
     final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();
     final RecoveryRecordStore recoveryRecords = new RecoveryRecordStore();
@@ -60,7 +61,7 @@ final class RegionData {
                 programs.captureParts(),
                 restrictions.captureParts(),
                 events.captureParts(),
-                adoptedCharges.captureParts(),
+                importedPeriods.captureParts(),
                 candidates.captureParts(),
                 auditLog.captureParts(),
                 recoveryRecords.captureParts(),
@@ -104,16 +105,12 @@ final class RegionData {
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
             case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
-            case ADOPTED_CHARGES -> adoptedCharges.restoreCharges(part.getAdoptedCharges());
+            case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
             case SCOPE_RECORD -> devices.getScopeRecords().putRecord(part.getScopeRecord());
             case RECOVERY_RECORD -> recoveryRecords.putRecord(part.getRecoveryRecord());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
         }
-    }
-
-    private RoaringBitmap filterDevicesWithRest(RoaringBitmap members) {
-        return programs.filterDevicesWithRest(members);
     }
 }

@@ -22,6 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param assignedDevices the devices whose desired state is a curtailment of this event, or a release of it that has
  *     not yet taken effect everywhere
  * @param selectedDevices the devices that were ever assigned: the treated arm
+ * @param periods when each device may have been curtailed
  */
 public record RegionEvent(
         List<EventRevision> revisions,
@@ -30,11 +31,8 @@ public record RegionEvent(
         EventDesign design,
         ControllerState controllerState,
         RoaringBitmap assignedDevices,
-        RoaringBitmap selectedDevices) {
-
-    /** The longest time for which a device stays curtailed after the last command that it received. */
-    public static final long MAX_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
+        RoaringBitmap selectedDevices,
+        EventPeriods periods) {
 
     /** Returns an event that has had no round. */
     public static RegionEvent createEvent(EventRevision revision) {
@@ -45,7 +43,8 @@ public record RegionEvent(
                 EventDesign.getDefaultInstance(),
                 ControllerState.getDefaultInstance(),
                 new RoaringBitmap(),
-                new RoaringBitmap());
+                new RoaringBitmap(),
+                EventPeriods.NONE);
     }
 
     public String getEventId() {
@@ -125,7 +124,7 @@ public record RegionEvent(
             return 0;
         }
         // The end and a cancel release devices by a change, so no lease began later.
-        long leaseEndMillis = changes.getLast().timeMillis() + MAX_LEASE_MILLIS;
+        long leaseEndMillis = changes.getLast().timeMillis() + ControlTiming.MAX_LEASE.toMillis();
         return Math.min(
                 leaseEndMillis,
                 revisions.stream()
@@ -155,7 +154,8 @@ public record RegionEvent(
 
     /**
      * Returns the event as it was after the entry at {@code controlIndex}, or nothing if it did not exist then. The
-     * result has a design and a lead only if a device had been selected. It has no other controller state.
+     * result has a design and a lead only if a device had been selected. It has no other controller state. Its periods
+     * are the present ones, which no entry changes before its own time.
      */
     public Optional<RegionEvent> findAsOf(long controlIndex) {
         List<EventRevision> earlierRevisions = getPrefix(revisions, EventRevision::logIndex, controlIndex);
@@ -185,7 +185,8 @@ public record RegionEvent(
                         .setEarlierLeadMillis(controllerState.getEarlierLeadMillis())
                         .build(),
                 assigned,
-                selected));
+                selected,
+                periods));
     }
 
     /**

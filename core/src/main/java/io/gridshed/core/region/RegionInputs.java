@@ -130,13 +130,7 @@ public final class RegionInputs {
             case PRESENCE -> checkPresence(entry.getPresence());
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
-            case USAGE_WAIVER -> {
-                checkTime("observed_millis", entry.getUsageWaiver().getObservedMillis());
-                Bitmaps.decodeBitmap(entry.getUsageWaiver().getDevices());
-                Bitmaps.decodeBitmap(entry.getUsageWaiver().getPostponedDevices());
-                Bitmaps.decodeBitmap(entry.getUsageWaiver().getAdoptedDevices());
-                Bitmaps.decodeBitmap(entry.getUsageWaiver().getReturnedDevices());
-            }
+            case CONFIRMATIONS -> Bitmaps.decodeBitmap(entry.getConfirmations().getDevices());
             case CLOSE_OWNERSHIP ->
                 entry.getCloseOwnership().getCohortsList().forEach(cohort -> {
                     checkTime("end_millis", cohort.getEndMillis());
@@ -218,11 +212,11 @@ public final class RegionInputs {
     private static void checkTransferRecord(TransferRecord record) {
         checkArgument(
                 record.getEventDates().getEventIdHashesCount()
-                        == record.getEventDates().getBeginSecondsCount(),
-                "event_id_hashes and begin_seconds differ in length");
+                        == record.getEventDates().getEndSecondsCount(),
+                "event_id_hashes and end_seconds differ in length");
         checkDeviceRecord(record.getDevice());
         OwnershipPeriods.checkList(record.getOwnership());
-        checkTime("last_release_millis", record.getLastReleaseMillis());
+        checkTime("last_curtailment_end_millis", record.getLastCurtailmentEndMillis());
         record.getRestrictionsList().forEach(RegionInputs::checkRestriction);
     }
 

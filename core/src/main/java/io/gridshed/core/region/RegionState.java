@@ -10,7 +10,6 @@ import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.selection.CandidateTable;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,17 +45,11 @@ public interface RegionState {
 
     Optional<RegionEvent> findEvent(String eventId);
 
-    /** Returns which devices the event has waived or may waive; none if it is unknown. */
-    EventUsage getUsage(String eventId);
+    /** Returns a new bitmap of the devices whose confirmation of their present command would change an event's periods. */
+    RoaringBitmap findUnconfirmedDevices();
 
-    /** Returns, by event, the adopted devices that it charged in an earlier region, and that cannot have begun by {@code timeMillis}. */
-    Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis);
-
-    /** Returns a new bitmap of the adopted devices that the event charged in an earlier region. */
-    RoaringBitmap findAdoptedCharges(String eventId);
-
-    /** Returns the devices whose rest, or whose handover from another region, waits for the confirmation of their release at {@code timeMillis}. */
-    RoaringBitmap findUnconfirmedReleases(long timeMillis);
+    /** Returns whether a superseded period has ended by {@code timeMillis}, so that no confirmation of it need be awaited. */
+    boolean hasExpiredPeriods(long timeMillis);
 
     /** Returns a new bitmap of the devices in {@code scope}, owned or not, without {@code excluded}. */
     RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded);

@@ -33,10 +33,10 @@ import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -74,6 +74,7 @@ public final class RegionStateMachine implements RegionState {
         checkState(
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
         ControlResult result = checkAndApply(logIndex, entry);
+        data.periods.recordIssuedStates(logIndex, getLoggedTimeMillis());
         data.restrictions.refreshIndexes();
         ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
         data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
@@ -151,7 +152,8 @@ public final class RegionStateMachine implements RegionState {
                 cancel.getEventIds()));
         cancel.stageRevisions(context.logIndex());
         localActions.reinstateRestrictions(entry.getTimeMillis());
-        new UsageApplier(data, context).clampReleaseTimes(entry.getTimeMillis());
+        data.periods.recordIssuedStates(context.logIndex(), context.timeMillis());
+        data.periods.clampPeriods(context.logIndex(), entry.getTimeMillis());
         clearCellIdentity();
         data.header = data.header.toBuilder()
                 .setLoggedTimeMillis(entry.getTimeMillis())
@@ -241,23 +243,13 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
-    public EventUsage getUsage(String eventId) {
-        return data.events.findEvent(eventId).map(TrackedEvent::usage).orElse(EventUsage.NONE);
+    public RoaringBitmap findUnconfirmedDevices() {
+        return data.periods.findUnconfirmedDevices();
     }
 
     @Override
-    public Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis) {
-        return AdoptedUsageApplier.findUnstartedDevices(data, timeMillis);
-    }
-
-    @Override
-    public RoaringBitmap findAdoptedCharges(String eventId) {
-        return data.adoptedCharges.findChargedDevices(eventId);
-    }
-
-    @Override
-    public RoaringBitmap findUnconfirmedReleases(long timeMillis) {
-        return RestPeriods.findUnconfirmedDevices(data, timeMillis);
+    public boolean hasExpiredPeriods(long timeMillis) {
+        return data.periods.hasExpiredPeriods(timeMillis);
     }
 
     @Override
@@ -336,6 +328,11 @@ public final class RegionStateMachine implements RegionState {
                 .filter(tracked -> ResumeRule.isConfirmationDue(tracked, timeMillis))
                 .map(tracked -> tracked.event().getEventId())
                 .toList();
+    }
+
+    /** Returns the end of the last curtailment period of each of {@code devices}, or 0 if it has had none. */
+    public Int2LongMap getLastCurtailmentEndsMillis(RoaringBitmap devices) {
+        return data.periods.getLastEndsMillis(devices);
     }
 
     public RegionHeader getHeader() {
@@ -462,7 +459,13 @@ public final class RegionStateMachine implements RegionState {
                         ? ReboundApplier.applyMeasurement(data, context, entry.getRound())
                         : new RoundApplier(data, context, entry.getRound()).applyRound();
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
-            case USAGE_WAIVER -> new UsageApplier(data, context).applyWaiver(entry.getUsageWaiver());
+            case CONFIRMATIONS -> {
+                new ConfirmationApplier(data, context)
+                        .confirmDevices(
+                                Bitmaps.decodeBitmap(entry.getConfirmations().getDevices()),
+                                entry.getConfirmations().getObservedLogIndex());
+                yield success;
+            }
             case ADVANCE_TIME -> {
                 advanceTime(context, entry.getAdvanceTime());
                 yield success;

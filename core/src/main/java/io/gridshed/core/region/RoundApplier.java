@@ -76,15 +76,16 @@ final class RoundApplier {
                 data, event.getEventId(), added, context.timeMillis(), round.getNotBeforeMillis()));
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
-        EventUsage usage = new UsageApplier(data, context).chargeDevices(tracked, added, round.getNotBeforeMillis());
+        Map<Long, RoaringBitmap> startByCohorts = groupByStartBy(event.getSpec(), added);
         data.events.commandRelease(event, released, context);
         if (eligibility.hasOtherEvents()) {
             displaceDevices(added);
         }
         cohorts.forEach((limitEndMillis, devices) ->
-                data.shadows.commandDevices(devices, createCurtailment(tracked, limitEndMillis)));
+                startByCohorts.forEach((startByMillis, members) -> data.shadows.commandDevices(
+                        RoaringBitmap.and(devices, members),
+                        createCurtailment(tracked, limitEndMillis, startByMillis))));
         TrackedEvent changed = recordRound(tracked, added, released)
-                .withUsage(usage)
                 .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT));
         data.events.putEvent(
                 raisesLead(event)
@@ -168,9 +169,7 @@ final class RoundApplier {
     /** Groups {@code added} by the time at which each device reaches its program's duration limit. */
     private Map<Long, RoaringBitmap> groupByLimitEnd(
             TrackedEvent tracked, RoaringBitmap added, Eligibility eligibility) {
-        SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.withLimitCohorts(
-                        data.adoptedCharges.getLimitCohorts(round.getEventId()))
-                .limitCohorts();
+        SortedMap<Long, RoaringBitmap> earlierCohorts = tracked.limitCohorts();
         // A device can also inherit a limit from an earlier curtailment, whose program has since been changed.
         if (!eligibility.hasDurationLimits()
                 && earlierCohorts.isEmpty()
@@ -185,15 +184,14 @@ final class RoundApplier {
             long durationMillis = eligibility.getProgram(deviceIndex).getMaxEventDurationMillis();
             return durationMillis == 0 ? NO_LIMIT : beginMillis + durationMillis;
         };
-        // A device that returns to the event keeps the limit of its first curtailment, also in another region.
+        // A device that returns to the event keeps the limit of its first curtailment.
         earlierCohorts.forEach((limitEndMillis, devices) -> {
             if (RoaringBitmap.intersects(remaining, devices)) {
-                // An adopted limit can count from a scheduled begin that has since been brought forward.
-                boolean isBounded = limitEndMillis != NO_LIMIT;
-                RoaringBitmap.and(remaining, devices).forEach((int deviceIndex) -> {
-                    long boundMillis = isBounded ? computeLimitEndMillis.applyAsLong(deviceIndex) : NO_LIMIT;
-                    addToCohort(cohorts, deviceIndex, Math.min(limitEndMillis, boundMillis));
-                });
+                RoaringBitmap.and(remaining, devices)
+                        .forEach((int deviceIndex) -> addToCohort(
+                                cohorts,
+                                deviceIndex,
+                                Math.min(limitEndMillis, computeLimitEndMillis.applyAsLong(deviceIndex))));
                 remaining.andNot(devices);
             }
         });
@@ -209,6 +207,16 @@ final class RoundApplier {
         long limitEndMillis =
                 isDisplaced ? Math.min(ownLimitEndMillis, Eligibility.getLimitEndMillis(shadow)) : ownLimitEndMillis;
         cohorts.computeIfAbsent(limitEndMillis, (long _) -> new RoaringBitmap()).add(deviceIndex);
+    }
+
+    private Map<Long, RoaringBitmap> groupByStartBy(EventSpec spec, RoaringBitmap added) {
+        RoaringBitmap withRest = data.programs.filterDevicesWithRest(added);
+        var rests = new RestRule(data, spec, context.timeMillis(), withRest);
+        long beginMillis = Math.max(context.timeMillis(), round.getNotBeforeMillis());
+        Map<Long, RoaringBitmap> cohorts =
+                Bitmaps.groupBitmap(withRest, deviceIndex -> rests.computeStartByMillis(deviceIndex, beginMillis));
+        cohorts.computeIfAbsent(0L, _ -> new RoaringBitmap()).or(RoaringBitmap.andNot(added, withRest));
+        return cohorts;
     }
 
     private void displaceDevices(RoaringBitmap added) {
@@ -227,7 +235,7 @@ final class RoundApplier {
         }
     }
 
-    private Shadow createCurtailment(TrackedEvent tracked, long limitEndMillis) {
+    private Shadow createCurtailment(TrackedEvent tracked, long limitEndMillis, long startByMillis) {
         EventSpec spec = tracked.event().getSpec();
         return context.createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
                 .setEventId(spec.getEventId())
@@ -238,6 +246,7 @@ final class RoundApplier {
                 .setRestoreStartMillis(spec.getEndMillis())
                 .setRestoreWindowMillis(spec.getRestoreWindowMillis())
                 .setLimitEndMillis(limitEndMillis)
+                .setStartByMillis(startByMillis)
                 .build();
     }
 

@@ -106,7 +106,7 @@ public final class ShadowCursor implements DesiredStateView {
 
     @Override
     public long startByMillis() {
-        return 0;
+        return shadow.getStartByMillis();
     }
 
     @Override

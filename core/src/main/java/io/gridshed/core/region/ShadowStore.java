@@ -9,9 +9,12 @@ import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,10 @@ final class ShadowStore {
     private volatile @Nullable Shadow[] precedingReleases = new Shadow[0];
 
     private RoaringBitmap changedDevices = new RoaringBitmap();
+    private List<IssuedState> issuedStates = new ArrayList<>();
+
+    /** The new state of {@code devices}, from which {@link PeriodStore} derives their periods. */
+    record IssuedState(Shadow shadow, RoaringBitmap devices) {}
 
     Shadow getShadow(int deviceIndex) {
         return (Shadow) ELEMENT.getAcquire(shadows, deviceIndex);
@@ -52,7 +59,7 @@ final class ShadowStore {
                 : shadow;
     }
 
-    /** Sets a device's shadow without reporting it as changed. */
+    /** Sets a device's shadow without reporting it. Other classes call it only for a device's first state, which is a release. */
     void setShadow(int deviceIndex, Shadow shadow) {
         if (deviceIndex >= shadows.length) {
             precedingReleases = Arrays.copyOf(precedingReleases, deviceIndex + deviceIndex / 4 + 1024);
@@ -77,6 +84,9 @@ final class ShadowStore {
     void commandDevices(RoaringBitmap devices, Shadow shadow) {
         devices.forEach((int deviceIndex) -> setShadow(deviceIndex, shadow));
         changedDevices.or(devices);
+        if (!devices.isEmpty()) {
+            issuedStates.add(new IssuedState(shadow, devices.clone()));
+        }
     }
 
     /** Gives each of {@code devices} a new command, derived from its present shadow. */
@@ -87,11 +97,24 @@ final class ShadowStore {
 
     /** Replaces shadows without reporting a change. {@code deriveShadow} is called once per distinct shadow. */
     void renewShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
-        var replacements = new IdentityHashMap<Shadow, Shadow>();
+        var replacements = new IdentityHashMap<Shadow, IssuedState>();
+        Function<Shadow, IssuedState> issueState = shadow -> {
+            issuedStates.add(new IssuedState(deriveShadow.apply(shadow), new RoaringBitmap()));
+            return issuedStates.getLast();
+        };
         for (IntIterator iterator = devices.getIntIterator(); iterator.hasNext(); ) {
             int deviceIndex = iterator.next();
-            setShadow(deviceIndex, replacements.computeIfAbsent(getShadow(deviceIndex), deriveShadow));
+            IssuedState state = replacements.computeIfAbsent(getShadow(deviceIndex), issueState);
+            setShadow(deviceIndex, state.shadow);
+            state.devices.add(deviceIndex);
         }
+    }
+
+    /** Returns the commands and renewals since the last call. */
+    List<IssuedState> drainIssuedStates() {
+        List<IssuedState> drained = issuedStates;
+        issuedStates = new ArrayList<>();
+        return drained;
     }
 
     /** Returns the devices that were given a new command since the last call. */

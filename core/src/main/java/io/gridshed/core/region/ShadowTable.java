@@ -28,7 +28,7 @@ public interface ShadowTable {
     /** Returns whether the state is a curtailment, expired or not. */
     boolean isCurtailment(int deviceIndex);
 
-    /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. */
+    /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. For an event's release, returns its time. */
     long getCurtailmentEndMillis(int deviceIndex);
 
     /** Returns when the device reaches its program's duration limit, or {@code Long.MAX_VALUE} if the state has none. */

@@ -17,13 +17,9 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param limitCohorts the selected devices that have a duration limit, by the time at which they reach it
  */
-record TrackedEvent(
-        RegionEvent event,
-        EventSchedule schedule,
-        ImmutableSortedMap<Long, RoaringBitmap> limitCohorts,
-        EventUsage usage) {
+record TrackedEvent(RegionEvent event, EventSchedule schedule, ImmutableSortedMap<Long, RoaringBitmap> limitCohorts) {
     static TrackedEvent createEvent(EventRevision revision, EventSchedule schedule) {
-        return new TrackedEvent(RegionEvent.createEvent(revision), schedule, ImmutableSortedMap.of(), EventUsage.NONE);
+        return new TrackedEvent(RegionEvent.createEvent(revision), schedule, ImmutableSortedMap.of());
     }
 
     /** Returns the selected devices that have reached their duration limit by {@code timeMillis}. */
@@ -31,9 +27,20 @@ record TrackedEvent(
         return RoaringBitmap.or(limitCohorts.headMap(timeMillis, true).values().iterator());
     }
 
-    /** Returns the devices whose season count includes this event. */
-    RoaringBitmap findChargedDevices() {
-        return RoaringBitmap.andNot(event.selectedDevices(), usage.waivedDevices());
+    /** Returns the devices that have reached their duration limit, or have passed their {@code start_by} unconfirmed. */
+    RoaringBitmap findDevicesToRelease(long timeMillis) {
+        return RoaringBitmap.or(
+                findExhaustedDevices(timeMillis), event.periods().findOverdueDevices(timeMillis));
+    }
+
+    /** Returns when the event resumed for its present occurrence, or 0 in its first. */
+    long getResumeMillis() {
+        long logIndex = event.getSpec().getPosition().getOccurrenceLogIndex();
+        return event.revisions().stream()
+                .filter(revision -> revision.logIndex() == logIndex)
+                .mapToLong(EventRevision::timeMillis)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Returns the start of a lease that is issued at {@code timeMillis}. */
@@ -42,7 +49,7 @@ record TrackedEvent(
     }
 
     TrackedEvent withSchedule(EventSchedule.Builder newSchedule) {
-        return new TrackedEvent(event, newSchedule.build(), limitCohorts, usage);
+        return new TrackedEvent(event, newSchedule.build(), limitCohorts);
     }
 
     TrackedEvent withRevision(EventRevision revision) {
@@ -56,7 +63,8 @@ record TrackedEvent(
                 event.design(),
                 event.controllerState(),
                 event.assignedDevices(),
-                event.selectedDevices()));
+                event.selectedDevices(),
+                event.periods()));
     }
 
     TrackedEvent withChange(AssignmentChange change) {
@@ -71,7 +79,8 @@ record TrackedEvent(
                 assigned,
                 change.addedDevices().isEmpty()
                         ? event.selectedDevices()
-                        : RoaringBitmap.or(event.selectedDevices(), change.addedDevices())));
+                        : RoaringBitmap.or(event.selectedDevices(), change.addedDevices()),
+                event.periods()));
     }
 
     TrackedEvent withControllerState(ControllerState controllerState) {
@@ -82,7 +91,8 @@ record TrackedEvent(
                 event.design(),
                 controllerState,
                 event.assignedDevices(),
-                event.selectedDevices()));
+                event.selectedDevices(),
+                event.periods()));
     }
 
     TrackedEvent withRound(EventRound round, EventDesign design, ControllerState controllerState) {
@@ -93,40 +103,45 @@ record TrackedEvent(
                 design,
                 controllerState,
                 event.assignedDevices(),
-                event.selectedDevices()));
+                event.selectedDevices(),
+                event.periods()));
     }
 
     TrackedEvent withLimitCohorts(Map<Long, RoaringBitmap> addedCohorts) {
         var merged = new TreeMap<Long, RoaringBitmap>(limitCohorts);
         addedCohorts.forEach((limitEndMillis, devices) ->
                 merged.merge(limitEndMillis, devices, (first, second) -> RoaringBitmap.or(first, second)));
-        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged), usage);
+        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(merged));
     }
 
     /** Replaces the duration limits of the devices in {@code cohorts}. */
     TrackedEvent withReplacedLimits(Map<Long, RoaringBitmap> cohorts) {
-        RoaringBitmap replaced = RoaringBitmap.or(cohorts.values().iterator());
-        SortedMap<Long, RoaringBitmap> kept =
-                Maps.transformValues(limitCohorts, devices -> RoaringBitmap.andNot(devices, replaced));
-        return new TrackedEvent(
-                        event,
-                        schedule,
-                        ImmutableSortedMap.copyOfSorted(Maps.filterValues(kept, devices -> !devices.isEmpty())),
-                        usage)
-                .withLimitCohorts(cohorts);
+        return withoutLimits(RoaringBitmap.or(cohorts.values().iterator())).withLimitCohorts(cohorts);
     }
 
-    /** The duration limit of a waived device counts from its next selection. */
-    TrackedEvent withUsage(EventUsage newUsage) {
-        SortedMap<Long, RoaringBitmap> cohorts = newUsage.waivedDevices().isEmpty()
-                ? limitCohorts
-                : Maps.transformValues(
-                        limitCohorts, devices -> RoaringBitmap.andNot(devices, newUsage.waivedDevices()));
-        return new TrackedEvent(event, schedule, ImmutableSortedMap.copyOfSorted(cohorts), newUsage);
+    TrackedEvent withoutLimits(RoaringBitmap removed) {
+        SortedMap<Long, RoaringBitmap> kept =
+                Maps.transformValues(limitCohorts, devices -> RoaringBitmap.andNot(devices, removed));
+        return new TrackedEvent(
+                event,
+                schedule,
+                ImmutableSortedMap.copyOfSorted(Maps.filterValues(kept, devices -> !devices.isEmpty())));
+    }
+
+    TrackedEvent withPeriods(EventPeriods periods) {
+        return withEvent(new RegionEvent(
+                event.revisions(),
+                event.rounds(),
+                event.changes(),
+                event.design(),
+                event.controllerState(),
+                event.assignedDevices(),
+                event.selectedDevices(),
+                periods));
     }
 
     private TrackedEvent withEvent(RegionEvent newEvent) {
-        return new TrackedEvent(newEvent, schedule, limitCohorts, usage);
+        return new TrackedEvent(newEvent, schedule, limitCohorts);
     }
 
     private static <T> ImmutableList<T> appendElement(List<T> elements, T element) {

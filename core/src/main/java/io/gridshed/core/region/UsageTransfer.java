@@ -1,71 +1,92 @@
 package io.gridshed.core.region;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
-import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.region.proto.EventCharge;
+import io.gridshed.core.region.ImportedPeriods.EventEnd;
 import io.gridshed.core.region.proto.EventDates;
-import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.TransferRecord;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Carries the program usage of devices from one region to the next, in their transfer records. */
-record UsageTransfer(RegionData data, EntryContext context) {
-    /** Adds the usage of devices that have just left all events to their records, by device index. */
-    void exportUsage(RoaringBitmap devices, Map<Integer, TransferRecord.Builder> records) {
-        ListMultimap<Integer, EventCharge> charges = new UsageApplier(data, context).listCharges(devices);
-        SeasonCounter.collectBegins(data.devices, data.events, devices).forEach((deviceIndex, begins) -> {
-            TransferRecord.Builder record = requireNonNull(records.get(deviceIndex));
-            EventDates dates = EventDateLists.encodeDates(begins);
-            long startMillis = data.programs.getSeasonStartMillis(data.registry.getProgram(deviceIndex));
-            if (EventDateLists.countEventsSince(dates, startMillis) >= data.registry.getSeasonEventCount(deviceIndex)) {
-                record.setEventDates(dates);
-            }
-            record.addAllEventCharges(charges.get(deviceIndex))
-                    .setSeasonEventCount(data.registry.getSeasonEventCount(deviceIndex))
-                    .setRestDelaySeconds(data.devices.getValue(DeviceField.REST_DELAY_SECONDS, deviceIndex))
-                    .setLastReleaseMillis(data.registry.getLastReleaseMillis(deviceIndex));
+/** Passes the ends of devices' curtailment periods from one region to the next, in their transfer records. */
+record UsageTransfer(RegionData data) {
+    /** A record has every event of the device's season, and earlier ones up to this total, for a corrected season start. */
+    private static final int MIN_EVENT_COUNT = 64;
+
+    /** Returns a record with only the usage fields for each of {@code leaving}, which must have been released. */
+    Map<Integer, TransferRecord> exportUsage(RoaringBitmap leaving) {
+        ListMultimap<Integer, EventEnd> endsByDevice = collectEnds(leaving);
+        Int2LongMap lastEndsMillis = data.periods.getLastEndsMillis(leaving);
+        Map<Integer, TransferRecord> records = new HashMap<>();
+        leaving.forEach((int deviceIndex) -> {
+            int eventCount = data.registry.getSeasonEventCount(deviceIndex);
+            var dates = EventDates.newBuilder();
+            endsByDevice.get(deviceIndex).stream()
+                    .sorted(Comparator.comparingLong(EventEnd::endSeconds).reversed())
+                    .limit(Math.max(MIN_EVENT_COUNT, eventCount))
+                    .forEach(end -> dates.addEventIdHashes(end.eventIdHash()).addEndSeconds((int) end.endSeconds()));
+            records.put(
+                    deviceIndex,
+                    TransferRecord.newBuilder()
+                            .setEventDates(dates)
+                            .setSeasonEventCount(eventCount)
+                            .setLastCurtailmentEndMillis(lastEndsMillis.get(deviceIndex))
+                            .build());
         });
+        return records;
     }
 
-    /** Takes over the usage of adopted devices, and discards the records with which they last left this region. */
-    void importUsage(Map<Integer, TransferRecord> records) {
-        Map<Integer, List<EventCharge>> departedCharges = new HashMap<>();
-        records.forEach((deviceIndex, record) -> {
-            List<EventCharge> charges = data.devices
-                    .findOwnership(deviceIndex)
-                    .orElse(Ownership.getDefaultInstance())
-                    .getTransferRecord()
-                    .getEventChargesList();
-            departedCharges.put(deviceIndex, charges);
-            data.devices.setValue(
-                    DeviceField.SEASON_EVENT_COUNT,
-                    deviceIndex,
-                    SeasonCounter.countAdoptedEvents(
-                            record,
-                            data.programs.getSeasonStartMillis(
-                                    record.getDevice().getProgram())));
-            // Another region may have waived the charge with which the device left, and with it that release.
-            charges.stream()
-                    .filter(EventCharge::hasPreviousReleaseMillis)
-                    .mapToLong(EventCharge::getPreviousReleaseMillis)
-                    .min()
-                    .ifPresent(releaseMillis -> data.devices.setValue(
-                            DeviceField.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000)));
-            data.devices.recordRelease(deviceIndex, record.getLastReleaseMillis());
-            data.devices.setValue(DeviceField.REST_DELAY_SECONDS, deviceIndex, record.getRestDelaySeconds());
-            Ownership.Builder ownership = Ownership.newBuilder().setDeviceIndex(deviceIndex);
-            if (record.hasEventDates()) {
-                ownership.setEventDates(record.getEventDates());
-            }
-            data.devices.putOwnership(ownership.build());
+    /** Call it once the devices have their programs. */
+    void importUsage(Map<Integer, TransferRecord> recordsByDeviceIndex) {
+        Map<EventEnd, RoaringBitmap> cohorts = new HashMap<>();
+        var adopted = new RoaringBitmap();
+        recordsByDeviceIndex.forEach((deviceIndex, record) -> {
+            adopted.add(deviceIndex.intValue());
+            data.devices.recordCurtailmentEnd(deviceIndex, record.getLastCurtailmentEndMillis());
+            listEnds(record)
+                    .forEach(end -> cohorts.computeIfAbsent(end, _ -> new RoaringBitmap())
+                            .add(deviceIndex.intValue()));
         });
-        new AdoptedUsageApplier(data, context)
-                .adoptCharges(Maps.transformValues(records, TransferRecord::getEventChargesList), departedCharges);
+        cohorts.forEach(data.importedPeriods::addCohort);
+        data.programs.recountMembers(adopted);
+    }
+
+    private ListMultimap<Integer, EventEnd> collectEnds(RoaringBitmap members) {
+        ListMultimap<Integer, EventEnd> endsByDevice = ArrayListMultimap.create();
+        data.importedPeriods.forEachCohort((end, cohort) ->
+                RoaringBitmap.and(cohort, members).forEach((int deviceIndex) -> endsByDevice.put(deviceIndex, end)));
+        for (RegionEvent event : data.events.getEvents()) {
+            if (!RoaringBitmap.intersects(members, event.periods().devices())) {
+                continue;
+            }
+            int hash = ImportedPeriods.hashEventId(event.getEventId());
+            for (List<PeriodCohort> occurrence :
+                    event.periods().groupByOccurrence().values()) {
+                PeriodCohort.findLastEndsMillis(
+                                occurrence, data.importedPeriods.removeImportedDevices(occurrence, members))
+                        .forEach((deviceIndex, endMillis) ->
+                                endsByDevice.put(deviceIndex, new EventEnd(hash, Math.ceilDiv(endMillis, 1000))));
+            }
+        }
+        return endsByDevice;
+    }
+
+    /** The events of a record without dates are taken to have ended with its last curtailment. */
+    private static List<EventEnd> listEnds(TransferRecord record) {
+        if (!record.hasEventDates()) {
+            return IntStream.range(0, record.getSeasonEventCount())
+                    .mapToObj(index -> new EventEnd(index, Math.ceilDiv(record.getLastCurtailmentEndMillis(), 1000)))
+                    .toList();
+        }
+        EventDates dates = record.getEventDates();
+        return IntStream.range(0, dates.getEventIdHashesCount())
+                .mapToObj(index ->
+                        new EventEnd(dates.getEventIdHashes(index), Integer.toUnsignedLong(dates.getEndSeconds(index))))
+                .toList();
     }
 }

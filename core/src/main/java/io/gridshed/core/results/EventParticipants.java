@@ -5,7 +5,6 @@ import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -21,7 +20,6 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ReadingLoader;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
@@ -30,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -52,7 +51,7 @@ public final class EventParticipants {
     private final RegionEvent event;
 
     private final VerificationParameters parameters;
-    private final ReadingLoader appliedIndexLoader;
+
     private final EventFacts facts;
     private final DeviceRegistry registry;
     private final Strata strata;
@@ -65,30 +64,27 @@ public final class EventParticipants {
     private final List<IntervalRange> creditedIntervals;
     private final List<IntervalRange> pauses;
 
-    /** Assumes that each device received its commands at once. All events must be as of the same control index. */
+    /** All events must be as of the same control index. */
     public EventParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters) {
-        this(event, otherEvents, registry, parameters, List.of(), (_, _, _) -> null);
+        this(event, otherEvents, registry, parameters, List.of());
     }
 
     /**
      * @param creditedIntervals those that no treated device may own; see {@link LostResults#listCreditedIntervals}
-     * @param appliedIndexLoader returns the version's readings with their applied indexes
      */
     public EventParticipants(
             RegionEvent event,
             List<RegionEvent> otherEvents,
             DeviceRegistry registry,
             VerificationParameters parameters,
-            List<IntervalRange> creditedIntervals,
-            ReadingLoader appliedIndexLoader) {
+            List<IntervalRange> creditedIntervals) {
         this.event = event;
 
         this.parameters = parameters;
-        this.appliedIndexLoader = appliedIndexLoader;
         this.creditedIntervals = creditedIntervals;
         this.registry = registry;
         pauses = EventWindow.listPauses(event, parameters);
@@ -175,10 +171,7 @@ public final class EventParticipants {
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
-        ListMultimap<Integer, Assignment> assignments = ownership.listAssignments(firstIndex);
-        var statuses = new ReadingStatuses(
-                appliedIndexLoader, ownership.computeStatusRange(), parameters.computeMeasuredRange());
-        var reported = new ReportedCurtailments(appliedIndexLoader, parameters);
+        Map<Integer, DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,
@@ -187,9 +180,7 @@ public final class EventParticipants {
                         firstIndex + slot,
                         stratumIndexes[slot],
                         histories[slot],
-                        assignments.get(slot),
-                        statuses,
-                        reported,
+                        timelines.get(slot),
                         previous[slot])));
         return page;
     }
@@ -198,9 +189,7 @@ public final class EventParticipants {
             int deviceIndex,
             int stratum,
             String history,
-            List<Assignment> assignments,
-            ReadingStatuses statuses,
-            ReportedCurtailments reported,
+            @Nullable DeviceTimeline timeline,
             @Nullable Participant previous) {
         DeviceType type = stratum == NO_STRATUM ? registry.getDeviceType(deviceIndex) : strata.getDeviceType(stratum);
         var member = new IntervalOwnership.Member(
@@ -209,7 +198,7 @@ public final class EventParticipants {
                 treated.contains(deviceIndex),
                 stratum == NO_STRATUM ? event.design().getSurveyMillis() : strata.getSurveyMillis(stratum),
                 facts.findFirstInterval(stratum));
-        IntervalOwnership.Shares shares = ownership.divideIntervals(member, assignments, statuses);
+        IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         String metering = previous == null ? null : previous.metering();
         DeviceRecord record = registry.getCurtailedRecord(event.getEventId(), deviceIndex);
         return new Participant(
@@ -221,16 +210,11 @@ public final class EventParticipants {
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
-                mergeRanges(
-                        mergeRanges(
-                                shares.excludedIntervals(),
-                                Iterables.concat(
-                                        pauses,
-                                        ownership.listInterruptedIntervals(member),
-                                        listUnownedIntervals(deviceIndex))),
-                        member.isTreated()
-                                ? Iterables.concat(creditedIntervals, reported.listIntervals(deviceIndex))
-                                : List.of()),
+                mergeRanges(Iterables.concat(
+                        shares.excludedIntervals(),
+                        pauses,
+                        listUnownedIntervals(deviceIndex),
+                        member.isTreated() ? creditedIntervals : List.of())),
                 metering == null
                         ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
                         : metering,
@@ -253,12 +237,12 @@ public final class EventParticipants {
         return name + "@" + Instant.ofEpochMilli(timeMillis) + "#" + change.logIndex();
     }
 
-    private static List<IntervalRange> mergeRanges(List<IntervalRange> excluded, Iterable<IntervalRange> added) {
-        if (Iterables.isEmpty(added)) {
-            return excluded;
+    private static List<IntervalRange> mergeRanges(Iterable<IntervalRange> ranges) {
+        if (Iterables.isEmpty(ranges)) {
+            return List.of();
         }
         RangeSet<Integer> union = TreeRangeSet.create();
-        Iterables.concat(excluded, added).forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
+        ranges.forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
         return union.asRanges().stream()
                 .map(range -> new IntervalRange(range.lowerEndpoint(), range.upperEndpoint()))
                 .toList();

@@ -8,7 +8,7 @@ import org.roaringbitmap.RoaringBitmap;
  * How devices stand toward a new event. The bitmaps must not be modified.
  *
  * @param eligible acceptable to an event of the whole region, or {@code used}
- * @param used selected by an unfinished event, and not waived
+ * @param used with a curtailment period of an unfinished event
  * @param assigned held by an unfinished event
  * @param minimumHoldout in the minimum holdout of a running event
  * @param emergencyHoldout in the part of such a holdout that no event may select

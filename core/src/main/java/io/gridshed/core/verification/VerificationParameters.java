@@ -36,7 +36,7 @@ public record VerificationParameters(
         @Nullable Integer methodVersion,
         @Nullable EventFacts event) {
     /** The method version of every new result. */
-    public static final int METHOD_VERSION = 3;
+    public static final int METHOD_VERSION = 4;
 
     public static final int MAX_LOOK_BACK_DAYS = 45;
     public static final int DEFAULT_MINIMUM_CONTROL_COUNT = 150;

@@ -143,9 +143,9 @@ final class PlannerFixture {
         return PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT);
     }
 
-    void commitWaivers() {
-        UsageWaivers.planWaivers(readObservations(), () -> nowMillis)
-                .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
+    void commitConfirmations() {
+        ConfirmationPlanner.planEntry(readObservations(), nowMillis)
+                .ifPresent(entry -> applyEntry(createEntry().setConfirmations(entry)));
     }
 
     CapacityQuote quoteCapacity(EventSpec.Builder spec) {

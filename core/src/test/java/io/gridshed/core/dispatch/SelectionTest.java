@@ -205,7 +205,7 @@ class SelectionTest {
     }
 
     @Test
-    void postponedEventTakesItsWaivedDevicesAgainAtOnce() {
+    void postponedEventTakesItsUnstartedDevicesAgainAtOnce() {
         connectDevices(1000, 1);
         EventSpec.Builder spec = region.createSpec("E1", 600, ROUTINE).setStartMillis(region.nowMillis + 240_000);
         region.dispatchEvent(spec);
@@ -213,7 +213,7 @@ class SelectionTest {
         assertThat(region.dispatchEvent(spec.setRevision(2).setStartMillis(region.nowMillis + 1_200_000)))
                 .isZero();
         region.advanceRound(1000);
-        region.commitWaivers();
+        region.commitConfirmations();
 
         assertThat(region.dispatchEvent(spec.setRevision(3).setStartMillis(region.nowMillis + 30_000)))
                 .isEqualTo(600);

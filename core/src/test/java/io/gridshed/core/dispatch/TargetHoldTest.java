@@ -118,7 +118,7 @@ class TargetHoldTest {
         region.dispatchEvent(spec);
         region.dispatchEvent(spec.setRevision(2).setStartMillis(region.nowMillis + 200_000));
         runRounds(1, 200);
-        region.commitWaivers();
+        region.commitConfirmations();
 
         assertThat(runRounds(33, 200).subList(18, 33)).containsOnly(50);
         assertThat(region.getEvent("E1").selectedDevices().getCardinality()).isEqualTo(50);
@@ -473,7 +473,7 @@ class TargetHoldTest {
                 .setStartMillis(region.nowMillis + DAY_MILLIS)
                 .setEndMillis(region.nowMillis + DAY_MILLIS + 3_600_000));
         runRounds(2, 100);
-        region.commitWaivers();
+        region.commitConfirmations();
         region.dispatchEvent(region.createSpec("E2", 45, 50));
         runRounds(2, 100);
 

@@ -4,18 +4,17 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The program limits of devices that miss a command or receive it late. */
@@ -33,34 +32,33 @@ class OfflineUsageTest {
     }
 
     @Test
-    void countsTheRestFromTheConfirmationOfTheReleaseOrFromTheEndOfTheLongestLease() {
+    void countsTheRestFromTheConfirmationOfTheReleaseOrFromTheEndOfTheLease() {
         north.startEvent("E1", 0, 1, 2);
+        long leaseMillis = getLeaseMillis(2);
         north.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
-        north.confirmReleases(0);
+        north.confirmStates(0);
         north.advanceBy(Duration.ofMinutes(5));
         north.state.restoreSnapshot(north.state.captureSnapshot().toList().iterator());
-        north.confirmReleases(0, 1);
+        north.confirmStates(0, 1);
         north.advanceBy(Duration.ofMinutes(20));
-        north.confirmReleases(0, 1, 2);
+        north.confirmStates(0, 1, 2);
 
         assertThat(findEligibleDevices(north, REST_MILLIS)).containsExactly(0);
         assertThat(findEligibleDevices(north, REST_MILLIS + 5 * MINUTE_MILLIS - 1))
                 .containsExactly(0);
-        assertThat(findEligibleDevices(north, REST_MILLIS + 15 * MINUTE_MILLIS - 1))
-                .containsExactly(0, 1);
-        assertThat(findEligibleDevices(north, REST_MILLIS + 15 * MINUTE_MILLIS)).containsExactly(0, 1, 2);
+        assertThat(findEligibleDevices(north, REST_MILLIS + leaseMillis - 1)).containsExactly(0, 1);
+        assertThat(findEligibleDevices(north, REST_MILLIS + leaseMillis)).containsExactly(0, 1, 2);
     }
 
     @Test
-    void countsTheRestOfAMovedDeviceFromItsConfirmationInTheNewRegion() {
+    void countsTheRestOfADeviceThatMovesOfflineFromTheEndOfItsLease() {
         north.startEvent("E1", 0);
+        long leaseMillis = getLeaseMillis(0);
+        north.confirmsDepartures = false;
         moveDevice(north, south, 3);
-        south.advanceTo(START_MILLIS + 5 * MINUTE_MILLIS);
-        south.confirmReleases(0);
 
-        assertThat(findEligibleDevices(south, REST_MILLIS + 5 * MINUTE_MILLIS - 1))
-                .isEmpty();
-        assertThat(findEligibleDevices(south, REST_MILLIS + 5 * MINUTE_MILLIS)).containsExactly(0);
+        assertThat(findEligibleDevices(south, REST_MILLIS + leaseMillis - 1)).isEmpty();
+        assertThat(findEligibleDevices(south, REST_MILLIS + leaseMillis)).containsExactly(0);
     }
 
     @Test
@@ -68,18 +66,15 @@ class OfflineUsageTest {
         north.applyChange(change -> change.setPutProgram(Program.newBuilder().setName("standard")));
         north.startEvent("E1", 0, 1, 2);
         north.deliverEvent(createSpec("E1", 2).setIsCancelled(true));
-        north.confirmReleases(0, 1, 2);
+        north.confirmStates(0, 1, 2);
         north.advanceBy(Duration.ofMinutes(5));
         putProgram(north, 0);
-        north.confirmReleases(0, 1, 2);
+        north.confirmStates(0, 1, 2);
 
         assertThat(findEligibleDevices(north, REST_MILLIS)).containsExactly(0, 1, 2);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The rest counts from the device's time in a ramp, although an offline device has missed that ramp",
-            withExceptions = AssertionError.class)
     void takesNoDeviceFromARampThatItMayHaveMissed() {
         north.applyChange(change ->
                 change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(1000)));
@@ -92,12 +87,13 @@ class OfflineUsageTest {
     }
 
     @Test
-    void keepsTheChargeOfAnOfflineDeviceThatPassesThroughARegionThatWaivedItEarlier() {
+    void countsTheEventOnceForAnOfflineDeviceThatPassesThroughARegionWhereItHadNotBegun() {
         scheduleDevice(north);
         north.releaseDevices("E1", 0);
-        north.confirmReleases(0);
+        north.confirmStates(0);
         moveDevice(north, south, 3);
         scheduleDevice(south);
+        south.confirmsDepartures = false;
 
         moveDevice(south, north, 4);
         moveDevice(north, south, 5);
@@ -107,9 +103,6 @@ class OfflineUsageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A device that is offline while another event takes it has a break without its rest",
-            withExceptions = AssertionError.class)
     void curtailsNoDeviceAfterABreakInWhichItMissedItsDisplacement() {
         north.deliverEvent(
                 createSpec("E1", 1).setEndMillis(START_MILLIS + MINUTE_MILLIS).setRestoreWindowMillis(0));
@@ -119,22 +112,18 @@ class OfflineUsageTest {
         north.addDevices("E2", 0);
 
         north.advanceTo(endMillis + MINUTE_MILLIS);
-        north.confirmReleases();
+        north.confirmStates();
 
         assertThat(north.getDesiredState(0).action()).isInstanceOf(Action.Release.class);
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "An event counts in the season of its command, although an offline device began after the next had started",
-            withExceptions = AssertionError.class)
     void countsAnEventInTheSeasonInWhichAnOfflineDeviceBegins() {
         putProgram(north, START_MILLIS + MINUTE_MILLIS);
         north.startEvent("E1", 0);
 
         north.advanceBy(Duration.ofMinutes(2));
-        north.confirmReleases(0);
+        north.confirmStates(0);
 
         assertThat(north.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
     }
@@ -146,7 +135,7 @@ class OfflineUsageTest {
         north.startEvent("E1", 0);
         north.enrollDevices(List.of(RegionFixture.createDevice(0).build()));
         north.advanceBy(Duration.ofMinutes(5));
-        north.confirmReleases(0);
+        north.confirmStates(0);
 
         assertThat(findEligibleDevices(north, REST_MILLIS + 5 * MINUTE_MILLIS - 1))
                 .containsExactly(1, 2);
@@ -160,6 +149,7 @@ class OfflineUsageTest {
                 change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(45_000)));
         region.startEvent("E1", region.streamDeviceIndexes().toArray());
         region.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(420_000));
+        region.confirmStates(region.streamDeviceIndexes().toArray());
         EventSpec emergency = createSpec("E2", 1).setPriority(95).build();
         List<Integer> restedDevices = region.streamDeviceIndexes()
                 .filter(deviceIndex -> DeviceOffsets.getRestoreMillis("E1", deviceIndex, START_MILLIS, 420_000)
@@ -168,6 +158,7 @@ class OfflineUsageTest {
                 .toList();
         region.advanceTo(START_MILLIS + 100_000);
         region.deliverEvent(createSpec("E1", 3).setIsCancelled(true).setCancelRampMillis(30_000));
+        region.confirmStates(region.streamDeviceIndexes().toArray());
         region.advanceTo(START_MILLIS + 129_000);
 
         assertThat(region.state.findEligibleDevices(emergency, region.nowMillis))
@@ -176,9 +167,6 @@ class OfflineUsageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The rest counts from the amended end, although an offline device has missed that amend",
-            withExceptions = AssertionError.class)
     void takesNoDeviceAfterAnEarlierEndThatItMayHaveMissed() {
         north.applyChange(change ->
                 change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(1000)));
@@ -190,6 +178,60 @@ class OfflineUsageTest {
         north.deliverEvent(createSpec("emergency", 1).setPriority(95));
 
         assertThat(north.addDevices("emergency", 0, 1, 2).getAddedCount()).isZero();
+    }
+
+    @Test
+    void clearsStartByAtTheConfirmationAndOtherwiseReleasesTheDeviceForGood() {
+        north.startEvent("E1", 0, 1);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        north.addDevices("E2", 0, 1, 2);
+        long startByMillis = START_MILLIS + 3 * MINUTE_MILLIS;
+        assertThat(north.getDesiredStates())
+                .extracting(DesiredState::startByMillis)
+                .containsExactly(startByMillis, startByMillis, 0L);
+
+        north.advanceTo(startByMillis - 1);
+        north.state.restoreSnapshot(north.state.captureSnapshot().toList().iterator());
+        north.confirmStates(0);
+        assertThat(north.getDesiredState(0).startByMillis()).isZero();
+
+        north.advanceTo(startByMillis + MINUTE_MILLIS);
+        north.confirmStates(1);
+        north.addDevices("E2", 1);
+        assertThat(north.getCurtailedDevices()).containsExactly(0, 2);
+    }
+
+    @Test
+    void keepsADeviceAndItsStartByIfAFailoverDelaysItsConfirmation() {
+        north.startEvent("E1", 0);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        north.addDevices("E2", 0);
+        long startByMillis = north.getDesiredState(0).startByMillis();
+        north.advanceTo(startByMillis + MINUTE_MILLIS - 1);
+        north.confirmStates(0);
+        north.advanceBy(Duration.ofMinutes(10));
+
+        assertThat(north.getCurtailedDevices()).containsExactly(0);
+        assertThat(north.getDesiredState(0).startByMillis()).isEqualTo(startByMillis);
+    }
+
+    @Test
+    void takesADeviceThatItsEventHasAddedAgainOnlyOnceItHasConfirmedThat() {
+        north.startEvent("E1", 0, 1);
+        north.releaseDevices("E1", 0, 1);
+        north.confirmStates(0, 1);
+        north.advanceBy(Duration.ofMinutes(1));
+        north.addDevices("E1", 0, 1);
+        north.confirmStates(0);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        north.addDevices("E2", 0, 1);
+
+        assertThat(north.getEvent("E2").assignedDevices()).containsExactly(0);
+    }
+
+    /** Returns the length of a lease that north has issued at the start, rounded up to a second. */
+    private long getLeaseMillis(int deviceIndex) {
+        return 1000 * Math.ceilDiv(north.getDesiredState(deviceIndex).expiresAtMillis() - START_MILLIS, 1000);
     }
 
     private static void putProgram(RegionFixture region, long seasonStartMillis) {
@@ -211,9 +253,8 @@ class OfflineUsageTest {
         TransferRecord record = source.applyChange(change ->
                         change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds("d0")))
                 .getTransferRecords(0);
-        destination.applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
-                .setEpoch(epoch)
-                .addRecords(UsageWaivers.removeWaivedCharges(source.state, record))));
+        destination.applyChange(change ->
+                change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(epoch).addRecords(record)));
         destination.advanceTo(Math.max(destination.nowMillis, record.getTransferMillis()));
     }
 

@@ -102,7 +102,7 @@ class OwnershipTest {
         DeviceRegistry registry = destination.state.getRegistry();
         assertThat(registry.getOptOutCounter(1)).isEqualTo(4);
         assertThat(registry.getSeasonEventCount(2)).isEqualTo(2);
-        assertThat(registry.getLastReleaseMillis(2)).isEqualTo(START_MILLIS + 10_000);
+        assertThat(registry.getLastCurtailmentEndMillis(2)).isEqualTo(START_MILLIS + 10_000);
     }
 
     @Test
@@ -123,7 +123,7 @@ class OwnershipTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 60", "false, 960"})
+    @CsvSource({"true, 60", "false, 660"})
     void endsThePeriodAtTheFirstBoundaryAfterTheLastPossibleCurtailment(boolean isConfirmed, int endSeconds) {
         source.intervalSeconds = 60;
         source.confirmsDepartures = isConfirmed;

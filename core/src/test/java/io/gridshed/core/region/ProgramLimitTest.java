@@ -22,6 +22,7 @@ class ProgramLimitTest {
         region.releaseDevices("E1", 0);
         assertThat(region.addDevices("E1", 0).getAddedCount()).isEqualTo(1);
         region.releaseDevices("E1", 0);
+        region.confirmStates(0);
 
         putProgram(Program.newBuilder().setMaxEventsPerSeason(1).setSeasonStartMillis(START_MILLIS + 1000));
         region.startEvent("E2", 0, 1);
@@ -36,7 +37,7 @@ class ProgramLimitTest {
         putProgram(Program.newBuilder().setMinRestMillis(LIMIT_MILLIS));
         region.startEvent("E1", 0, 1);
         region.releaseDevices("E1", 0, 1);
-        region.confirmReleases(0, 1);
+        region.confirmStates(0, 1);
         region.startEvent("E2", 0);
         region.addDevices("E1", 1);
         assertThat(region.getCurtailedDevices()).containsExactly(1);

@@ -5,13 +5,19 @@ import static io.gridshed.core.region.RegionFixture.createRegion;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.dispatch.UsageWaivers;
-import io.gridshed.core.format.Bitmaps;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.OwnershipList;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import java.util.ArrayList;
@@ -20,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -28,42 +33,44 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Runs random scheduled, overlapping, amended, postponed and cancelled events with moves and season changes, and compares the
- * program's limits and charges with what devices really do. A device follows and confirms its state at once, unless it is offline.
- * Half of the moved devices confirm only in their new region.
+ * program's limits, the periods and the credited intervals with what devices really do. A device follows and confirms its state at once, unless it is offline.
  */
 class ProgramUsagePropertyTest {
     private static final int DEVICE_COUNT = 8;
     private static final int MAX_EVENT_COUNT = 3;
     private static final long STEP_MILLIS = 10_000;
+    private static final long INTERVAL_MILLIS = 60_000;
     private static final long LIMIT_MILLIS = 200_000;
     private static final long REST_MILLIS = 150_000;
 
     @Property(seed = "1", tries = 300)
-    void devicesStayWithinTheirLimitsAndAreChargedOnlyIfTheyBegan(@ForAll long seed) {
+    void devicesStayWithinTheirLimitsAndAnEventCountsOnlyIfTheyBegan(@ForAll long seed) {
         var run = new Run(new Random(seed));
         for (int step = 0; step < 300; step++) {
             run.changeState();
             run.advanceTime();
         }
-        run.checkCharges();
+        run.checkCounts();
     }
 
-    /** It has no season change and takes no offline device from another event: {@link OfflineUsageTest} shows that both fail. */
-    @Property(seed = "1", tries = 100)
-    void devicesStayWithinTheirLimitsThroughOutages(@ForAll long seed) {
+    @Property(seed = "1", tries = 300)
+    void devicesStayWithinTheirLimitsAndPeriodsAndAreCreditedOnceThroughOutages(@ForAll long seed) {
         var run = new Run(new Random(seed));
-        run.changesSeason = false;
         for (int step = 0; step < 300; step++) {
             run.changeLink();
             run.changeState();
             run.advanceTime();
         }
+        run.checkPeriods();
+        run.checkCredits();
     }
 
     /** One device's true curtailments, sampled in the middle of each step. */
     private static final class Device {
         final String deviceId;
         final Map<String, Long> beginMillisByEventId = new HashMap<>();
+        final Map<Long, String> eventIdsByCurtailedMillis = new HashMap<>();
+        final List<Long> ownershipStartsMillis = new ArrayList<>(List.of(0L));
         int regionIndex;
         long offlineUntilMillis;
         String eventId = "";
@@ -77,13 +84,18 @@ class ProgramUsagePropertyTest {
             this.deviceId = deviceId;
         }
 
-        void applyState(DesiredState state) {
+        void applyState(DesiredState state, long nowMillis) {
+            // The last sample, half a step ago, shows whether the appliance has been curtailed up to now.
+            boolean isCurtailed = nowMillis - lastCurtailedMillis < STEP_MILLIS && nowMillis < endMillis;
             if (state.action() instanceof Action.Release release) {
-                endMillis = Math.min(endMillis, release.releaseAtMillis());
+                endMillis = isCurtailed && state.eventId().equals(eventId)
+                        ? Math.min(endMillis, release.releaseAtMillis())
+                        : 0;
             } else {
                 eventId = state.eventId();
                 notBeforeMillis = state.notBeforeMillis();
-                endMillis = state.expiresAtMillis();
+                boolean isLate = !isCurtailed && state.startByMillis() != 0 && nowMillis >= state.startByMillis();
+                endMillis = isLate ? 0 : state.expiresAtMillis();
             }
         }
 
@@ -91,6 +103,7 @@ class ProgramUsagePropertyTest {
             if (nowMillis < notBeforeMillis || nowMillis >= endMillis) {
                 return;
             }
+            eventIdsByCurtailedMillis.put(nowMillis, eventId);
             boolean isNewEvent = beginMillisByEventId.putIfAbsent(eventId, nowMillis) == null;
             if (!eventId.equals(lastEventId) && nowMillis - lastCurtailedMillis > STEP_MILLIS) {
                 assertThat(nowMillis - lastCurtailedMillis)
@@ -120,12 +133,12 @@ class ProgramUsagePropertyTest {
         private final Map<String, EventSpec.Builder> specs = new LinkedHashMap<>();
         private long nowMillis = START_MILLIS;
         private long epoch = 2;
-        private boolean changesSeason = true;
         private long seasonStartMillis;
         private long plannedSeasonStartMillis;
 
         Run(Random random) {
             this.random = random;
+            regions.forEach(region -> region.intervalSeconds = (int) (INTERVAL_MILLIS / 1000));
             putProgram(START_MILLIS - 1_000_000);
         }
 
@@ -162,33 +175,19 @@ class ProgramUsagePropertyTest {
                     deliverSpec(spec.setStartMillis(startMillis)
                             .setEndMillis(Math.max(spec.getEndMillis(), startMillis + STEP_MILLIS)));
                 }
-                case 7 ->
-                    putProgram(
-                            changesSeason
-                                    ? Math.max(seasonStartMillis, nowMillis + drawMillis(100) - drawMillis(100))
-                                    : seasonStartMillis);
+                case 7 -> putProgram(Math.max(seasonStartMillis, nowMillis + drawMillis(100) - drawMillis(100)));
                 default ->
                     regions.forEach(region -> region.applyRound(region.planRound(
-                                    spec.getEventId(),
-                                    Bitmaps.filterBitmap(
-                                            drawDevices(4),
-                                            deviceIndex -> !isOffline(region, deviceIndex)
-                                                    || region.state.getEvents().stream()
-                                                            .noneMatch(event -> event.assignedDevices()
-                                                                    .contains(deviceIndex))),
-                                    drawDevices(1))
+                                    spec.getEventId(), drawDevices(4), drawDevices(1))
                             .setNotBeforeMillis(spec.getStartMillis() > nowMillis ? spec.getStartMillis() : 0)));
             }
         }
 
         void advanceTime() {
-            regions.forEach(this::applyWaivers);
+            deliverStates();
+            regions.forEach(this::logConfirmations);
+            deliverStates();
             for (Device device : devices) {
-                RegionFixture region = regions.get(device.regionIndex);
-                if (device.offlineUntilMillis <= nowMillis) {
-                    device.applyState(
-                            region.getDesiredState(region.state.getRegistry().findDeviceIndex(device.deviceId)));
-                }
                 device.checkLimits(nowMillis + STEP_MILLIS / 2, seasonStartMillis);
             }
             nowMillis += STEP_MILLIS;
@@ -196,9 +195,9 @@ class ProgramUsagePropertyTest {
             seasonStartMillis = plannedSeasonStartMillis <= nowMillis ? plannedSeasonStartMillis : seasonStartMillis;
         }
 
-        void checkCharges() {
+        void checkCounts() {
             specs.values().forEach(spec -> deliverSpec(spec.setIsCancelled(true).setCancelRampMillis(0)));
-            regions.forEach(this::applyWaivers);
+            regions.forEach(this::logConfirmations);
             for (Device device : devices) {
                 var registry = regions.get(device.regionIndex).state.getRegistry();
                 int deviceIndex = registry.findDeviceIndex(device.deviceId);
@@ -208,33 +207,101 @@ class ProgramUsagePropertyTest {
                                         .filter(millis -> millis - STEP_MILLIS / 2 >= seasonStartMillis)
                                         .count(),
                                 device.beginMillisByEventId.size());
-                assertThat(registry.getLastReleaseMillis(deviceIndex) == 0)
+                assertThat(registry.getLastCurtailmentEndMillis(deviceIndex) == 0)
                         .isEqualTo(device.beginMillisByEventId.isEmpty());
+            }
+        }
+
+        void checkPeriods() {
+            for (Device device : devices) {
+                device.eventIdsByCurtailedMillis.forEach((timeMillis, eventId) -> assertThat(regions)
+                        .as("period of %s in %s at %d", device.deviceId, eventId, timeMillis)
+                        .anyMatch(region -> {
+                            int deviceIndex = region.state.getRegistry().findDeviceIndex(device.deviceId);
+                            return Iterables.any(
+                                    region.getEvent(eventId).periods().getCohorts(),
+                                    cohort -> cohort.devices().contains(deviceIndex)
+                                            && cohort.getStartMillis() <= timeMillis
+                                            && timeMillis < cohort.getEndMillis(deviceIndex));
+                        }));
+            }
+        }
+
+        /** No interval counts in two windows, and each in which an event curtailed a device within its window counts in one. */
+        void checkCredits() {
+            Multiset<String> credits = HashMultiset.create();
+            regions.forEach(region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, credits)));
+            assertThat(credits.entrySet()).allMatch(credit -> credit.getCount() == 1);
+            for (Device device : devices) {
+                device.eventIdsByCurtailedMillis.forEach((timeMillis, eventId) -> {
+                    RegionEvent event = regions.getFirst().getEvent(eventId);
+                    var times = new CommandTimes(event);
+                    boolean isPostponed = event.revisions().stream()
+                            .anyMatch(revision -> revision.timeMillis() <= timeMillis
+                                    && timeMillis < revision.spec().getStartMillis());
+                    if (times.getStartMillis() <= timeMillis && timeMillis < times.getEndMillis() && !isPostponed) {
+                        String key = device.deviceId + " " + timeMillis / INTERVAL_MILLIS;
+                        assertThat(credits.count(key))
+                                .as(() -> "credits of %s at %d in %s"
+                                        .formatted(key, timeMillis, event.revisions())
+                                        .replace('\n', ' '))
+                                .isOne();
+                    }
+                });
+            }
+        }
+
+        private static void addCredits(RegionFixture region, String eventId, Multiset<String> credits) {
+            EventWindow window = EventWindow.computeWindow(region.getEvent(eventId), region.intervalSeconds);
+            for (Participant participant :
+                    region.listParticipants(eventId, BaselineMethod.CONTROL_GROUP, region.intervalSeconds)) {
+                IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS))
+                        .filter(offset -> participant.excludedIntervals().stream()
+                                .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
+                        .forEach(offset -> credits.add(
+                                participant.deviceId() + " " + (window.startMillis() / INTERVAL_MILLIS + offset)));
             }
         }
 
         private void moveDevice(Device device) {
             RegionFixture source = regions.get(device.regionIndex);
+            source.confirmsDepartures = device.offlineUntilMillis <= nowMillis;
+            device.endMillis = source.confirmsDepartures ? 0 : device.endMillis;
             TransferRecord record = source.applyChange(change ->
                             change.setReleaseDevices(ReleaseDevices.newBuilder().addDeviceIds(device.deviceId)))
                     .getTransferRecords(0);
-            if (random.nextBoolean()) {
-                applyWaivers(source, _ -> true);
-            }
+
             device.regionIndex = 1 - device.regionIndex;
+            device.ownershipStartsMillis.add(
+                    Math.max(record.getTransferMillis(), device.ownershipStartsMillis.getLast()));
+            var ownership = OwnershipList.newBuilder();
+            for (int index = 0; index < device.ownershipStartsMillis.size(); index++) {
+                ownership
+                        .addPeriodsBuilder()
+                        .setEpoch(index)
+                        .setRegion(index % 2 == device.regionIndex ? OwnershipPeriods.LOCAL_REGION : "other")
+                        .setStartMillis(device.ownershipStartsMillis.get(index));
+            }
             regions.get(device.regionIndex)
                     .applyChange(change -> change.setAdoptDevices(AdoptDevices.newBuilder()
                             .setEpoch(++epoch)
-                            .addRecords(UsageWaivers.removeWaivedCharges(source.state, record))));
+                            .addRecords(record.toBuilder().setOwnership(ownership))));
         }
 
-        private void applyWaivers(RegionFixture region) {
-            applyWaivers(region, region.state.getRegistry()::isOwned);
+        private void deliverStates() {
+            for (Device device : devices) {
+                RegionFixture region = regions.get(device.regionIndex);
+                if (device.offlineUntilMillis <= nowMillis) {
+                    device.applyState(
+                            region.getDesiredState(region.state.getRegistry().findDeviceIndex(device.deviceId)),
+                            nowMillis);
+                }
+            }
         }
 
-        private void applyWaivers(RegionFixture region, IntPredicate isConfirming) {
-            region.confirmReleases(region.streamDeviceIndexes()
-                    .filter(isConfirming)
+        private void logConfirmations(RegionFixture region) {
+            region.confirmStates(region.streamDeviceIndexes()
+                    .filter(region.state.getRegistry()::isOwned)
                     .filter(deviceIndex -> !isOffline(region, deviceIndex))
                     .toArray());
         }

@@ -6,13 +6,11 @@ import static io.gridshed.core.region.RegionFixture.createRegion;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,7 +48,7 @@ class ProgramUsageTest {
         scheduleEvent("E1", 50, 0, 1);
 
         north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(5 * MINUTE_MILLIS));
-        applyWaiver("E1", 0);
+        north.confirmStates(0);
 
         assertThat(north.getEvent("E1").getPhase()).isEqualTo(EventPhase.EVENT_PHASE_FINISHED);
         assertThat(north.state.getRegistry().getSeasonEventCount(0)).isZero();
@@ -65,8 +63,7 @@ class ProgramUsageTest {
         assertThat(north.getEvent("E2").assignedDevices()).containsExactly(0, 1);
 
         north.deliverEvent(createSpec("E2", 2).setIsCancelled(true));
-        applyWaiver("E1", 0);
-        applyWaiver("E2", 0);
+        north.confirmStates(0);
 
         assertThat(findEligibleDevices()).containsExactly(0);
     }
@@ -106,8 +103,8 @@ class ProgramUsageTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void keepsTheDurationLimitAndTheChargeThroughAMove(boolean isEventDeliveredFirst) {
-        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS).setMaxEventsPerSeason(1));
+    void keepsAMovedDeviceOutOfTheEventThatCurtailedIt(boolean isEventDeliveredFirst) {
+        putProgram(Program.newBuilder().setMaxEventDurationMillis(LIMIT_MILLIS));
         north.startEvent("E1", 0, 1);
         if (isEventDeliveredFirst) {
             south.deliverEvent(createSpec("E1", 1));
@@ -117,13 +114,10 @@ class ProgramUsageTest {
         south.state.restoreSnapshot(south.state.captureSnapshot().toList().iterator());
         south.deliverEvent(createSpec("E1", 1));
 
-        south.addDevices("E1", 0);
-        assertThat(south.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
-        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
-
-        south.advanceTo(START_MILLIS + LIMIT_MILLIS);
         south.addDevices("E1", 0, 1);
+
         assertThat(south.getCurtailedDevices()).isEmpty();
+        assertThat(listSeasonCounts(south)).containsExactly(1, 1);
     }
 
     @Test
@@ -132,6 +126,7 @@ class ProgramUsageTest {
         north.startEvent("E1", 0);
         north.advanceTo(START_MILLIS + MINUTE_MILLIS);
         north.releaseDevices("E1", 0);
+        north.confirmStates(0);
         north.advanceTo(START_MILLIS + 3 * MINUTE_MILLIS);
         north.startEvent("E2", 0);
         north.advanceTo(START_MILLIS + DAY_MILLIS);
@@ -200,6 +195,8 @@ class ProgramUsageTest {
     void countsOnlyTheEventsAfterACorrectedSeasonStart() {
         putSeasonStart(START_MILLIS - 40 * DAY_MILLIS);
         north.startEvent("E1", 0);
+        north.releaseDevices("E1", 0);
+        north.confirmStates(0);
         north.advanceTo(START_MILLIS + MINUTE_MILLIS);
         north.startEvent("E2", 1);
         north.advanceTo(START_MILLIS + DAY_MILLIS);
@@ -263,6 +260,8 @@ class ProgramUsageTest {
     @Test
     void countsTheEventsOfADeviceThatChangesItsProgramFromTheNewSeasonStart() {
         north.startEvent("E1", 0);
+        north.releaseDevices("E1", 0);
+        north.confirmStates(0);
         north.advanceTo(START_MILLIS + MINUTE_MILLIS);
         north.startEvent("E2", 1);
         north.applyChange(change ->
@@ -279,14 +278,6 @@ class ProgramUsageTest {
         north.deliverEvent(createSpec(eventId, 1).setStartMillis(BEGIN_MILLIS).setPriority(priority));
         north.applyRound(north.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
                 .setNotBeforeMillis(BEGIN_MILLIS));
-    }
-
-    private void applyWaiver(String eventId, int deviceIndex) {
-        north.applyEntry(entry -> entry.setUsageWaiver(UsageWaiverEntry.newBuilder()
-                .setEventId(eventId)
-                .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(deviceIndex)))
-                .setObservedLogIndex(north.state.getAppliedIndex())
-                .setObservedMillis(north.nowMillis)));
     }
 
     private List<TransferRecord> releaseDevices(String... deviceIds) {

@@ -1,9 +1,9 @@
 package io.gridshed.core.region;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.gridshed.core.dispatch.ConfirmationPlanner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
@@ -21,8 +21,15 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -153,17 +160,15 @@ final class RegionFixture {
         applyRound(planRound(eventId, new RoaringBitmap(), RoaringBitmap.bitmapOf(deviceIndexes)));
     }
 
-    /** Commits the waivers and the rests that follow if {@code deviceIndexes} have confirmed their present states. */
-    void confirmReleases(int... deviceIndexes) {
+    /** Logs that {@code deviceIndexes} have confirmed their present states. */
+    void confirmStates(int... deviceIndexes) {
         var observations = new DeviceObservations();
         for (int deviceIndex : deviceIndexes) {
             observations.recordConfirmation(deviceIndex, state.getShadows().getIndex(deviceIndex));
         }
         RegionObservations reader = PartitionReader.readWholeRegion(state, observations, DispatchSettings.DEFAULT);
-        UsageWaivers.planWaivers(reader, () -> nowMillis)
-                .forEach(waiver -> applyEntry(entry -> entry.setUsageWaiver(waiver)));
-        UsageWaivers.planRestStarts(reader, () -> nowMillis)
-                .ifPresent(waiver -> applyEntry(entry -> entry.setUsageWaiver(waiver)));
+        ConfirmationPlanner.planEntry(reader, nowMillis)
+                .ifPresent(confirmations -> applyEntry(entry -> entry.setConfirmations(confirmations)));
     }
 
     /** Delivers revision 1 of an event, and requests the devices in its first round. */
@@ -217,5 +222,27 @@ final class RegionFixture {
 
     IntStream streamDeviceIndexes() {
         return IntStream.range(0, state.getRegistry().getDeviceCount());
+    }
+
+    /** Returns the first page of the participants of an event's result. */
+    List<Participant> listParticipants(String eventId, BaselineMethod method, int readingIntervalSeconds) {
+        RegionEvent event = getEvent(eventId);
+        EventWindow window = EventWindow.computeWindow(event, readingIntervalSeconds);
+        VerificationParameters parameters = new VerificationParameters(
+                        method,
+                        Instant.ofEpochMilli(window.startMillis()),
+                        Instant.ofEpochMilli(window.endMillis()),
+                        readingIntervalSeconds,
+                        ZoneOffset.UTC,
+                        List.of(),
+                        List.of(),
+                        0,
+                        1)
+                .withEventFacts(EventParticipants.describeEvent(event, readingIntervalSeconds, nowMillis));
+        List<RegionEvent> otherEvents = state.getEvents().stream()
+                .filter(other -> !other.getEventId().equals(eventId))
+                .toList();
+        return new EventParticipants(event, otherEvents, state.getRegistry(), parameters)
+                .listParticipants(0, List.of());
     }
 }

@@ -6,48 +6,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.ReadingBlock;
-import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.TransferRecord;
-import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ReadingLoader;
-import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Which intervals of device 0 count for which event. Times are minutes, and an interval is one minute. */
 class ResultParticipantsTest {
-    private record Status(long appliedIndex, int curtailedSeconds, long readingsIndex) {}
 
     private final RegionFixture region = RegionFixture.createRegion(1, 4);
-    private final Map<Integer, Status> statusByMinute = new HashMap<>();
-    private int retainedFromMinute = Integer.MIN_VALUE;
+
+    /** Whether device 0 confirms its state before time passes. */
+    private boolean isOnline = true;
 
     @Test
     void keepsTheFinishTimeThroughALaterCancel() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(10));
-        region.advanceTo(toMillis(30));
+        advanceTo(toMillis(10));
+        advanceTo(toMillis(30));
 
         region.deliverEvent(createTimedSpec("A", 0, 10).setRevision(2).setIsCancelled(true));
 
@@ -96,7 +87,7 @@ class ResultParticipantsTest {
         TransferRecord record = releaseFromSource(region, toMillis(4) + 1);
         region.applyChange(change ->
                 change.setAdoptDevices(AdoptDevices.newBuilder().setEpoch(5).addRecords(record)));
-        region.advanceTo(toMillis(5));
+        advanceTo(toMillis(5));
         region.addDevices("A", 0);
 
         assertThat(listCreditedMinutes("A")).containsExactly(5, 6, 7);
@@ -127,69 +118,37 @@ class ResultParticipantsTest {
     @Test
     void leavesTheAdjustmentToADeviceOfAnEventThatWasCancelledBeforeItsStart() {
         startEvent(createTimedSpec("A", 5, 60));
-        region.advanceTo(toMillis(2));
+        advanceTo(toMillis(2));
         region.deliverEvent(createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true));
 
         assertThat(listAdjustmentExclusions()).isEmpty();
     }
 
+    /** The rebound lasts beyond the adjustment period. */
     @Test
-    void removesTheAdjustmentOfADeviceThatReportsACurtailmentAfterAMissedCancel() {
+    void removesTheAdjustmentOfADeviceThatMissedACancel() {
         startEvent(createTimedSpec("A", 5, 60));
-        region.advanceTo(toMillis(2));
+        isOnline = false;
+        advanceTo(toMillis(2));
         region.deliverEvent(createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true));
-        reportStatus(5, 15, getAssignmentIndex("A"), 60);
 
-        assertThat(listAdjustmentExclusions()).containsExactly(new IntervalRange(5 - 180, 15 - 180));
-    }
-
-    /** The device never confirms the cancel, and curtails from minute 5 to 15. */
-    @Test
-    @ExpectedToFail(
-            value = "Readings without a status do not show the curtailment that follows a missed cancel",
-            withExceptions = AssertionError.class)
-    void removesTheAdjustmentOfADeviceWithoutStatusThatMissedACancel() {
-        startEvent(createTimedSpec("A", 5, 60));
-        region.advanceTo(toMillis(2));
-        region.deliverEvent(createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true));
-        reportStatus(0, 30, 0, 0);
-
-        assertThat(listAdjustmentExclusions()).isNotEmpty();
+        assertThat(listAdjustmentExclusions()).containsExactly(new IntervalRange(5 - 180, 60 - 180));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 6})
     void removesTheAdjustmentOnlyIfTheDeviceHadBegunBeforeItsRelease(int releaseMinute) {
         startEvent(createTimedSpec("A", 5, 10));
-        region.advanceTo(toMillis(releaseMinute));
+        advanceTo(toMillis(releaseMinute));
         region.releaseDevices("A", 0);
 
         assertThat(listAdjustmentExclusions().isEmpty()).isEqualTo(releaseMinute < 5);
     }
 
     @Test
-    void creditsABacklogWithoutStatusThatFollowsAnEarlierBacklog() {
-        displaceFromMinute3To5();
-        reportStatus(-70, 0, 0, 0);
-        IntStream.range(0, 2).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
-        reportStatus(2, 8, 0, 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
-    }
-
-    @Test
-    void followsTheCommandsOfAPeriodicUploaderWithOneShortUpload() {
-        displaceFromMinute3To5();
-        reportStatus(-10, -9, 0, 0);
-        IntStream.range(-3, 3).forEach(upload -> reportStatus(4 * upload + 3, 4 * upload + 7, 0, 0));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
-    }
-
-    @Test
     void settlesNoPauseOfAPostponementThatArrivesAfterTheStart() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(2) + 1);
+        advanceTo(toMillis(2) + 1);
         region.deliverEvent(createTimedSpec("A", 30, 33).setRevision(2));
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 30, 31, 32);
@@ -199,128 +158,46 @@ class ResultParticipantsTest {
     void startsTheWindowAgainAfterAPauseOfMoreThanAMonth() {
         int startMinute = 40 * 24 * 60;
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(2));
+        advanceTo(toMillis(2));
         region.deliverEvent(createTimedSpec("A", startMinute, startMinute + 2).setRevision(2));
 
         assertThat(listCreditedMinutes("A")).containsExactly(startMinute, startMinute + 1);
     }
 
     @Test
-    void followsTheCommandsOfADeviceWithoutStatusThatUploadsSeveralIntervalsAtOnce() {
-        displaceFromMinute3To5();
-        IntStream.range(-5, 3).forEach(upload -> reportStatus(4 * upload + 3, 4 * upload + 7, 0, 0));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
-    }
-
-    /** The device is offline from minute 3 to 7, and obeys A throughout. */
-    @Test
-    @ExpectedToFail(
-            value = "An outage between two periodic uploads without a status does not show",
-            withExceptions = AssertionError.class)
-    void creditsAnOutageBetweenTwoPeriodicUploadsWithoutStatus() {
-        displaceFromMinute3To5();
-        IntStream.range(-5, 3).forEach(upload -> reportStatus(4 * upload + 3, 4 * upload + 7, 0, 0));
-
-        assertThat(listCreditedMinutes("A")).contains(5, 6);
-    }
-
-    @Test
-    void creditsABacklogWithoutStatusThatArrivesInSeveralUploads() {
-        displaceFromMinute3To5();
-        IntStream.range(-5, 2).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
-        reportStatus(2, 6, 0, 0);
-        reportStatus(6, 9, 0, 0);
-        reportStatus(9, 10, 0, 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7, 8);
-    }
-
-    @Test
     void omitsAnExemptionFromTheCommandsOfAResultRow() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(4));
+        advanceTo(toMillis(4));
         region.addRestriction(RegionFixture.createExemption("medical", "d0"));
 
         assertThat(getParticipant("A").commands()).doesNotContain("exemption");
     }
 
     @Test
-    void creditsTheRestOfALeaseThatADeviceWithoutStatusMayHaveObeyed() {
+    void creditsADeviceThatStaysOfflineToItsFirstEventUntilItsLeaseEnds() {
         startEvent(createTimedSpec("A", 0, 30));
-        region.advanceTo(toMillis(3));
-        startEvent(createTimedSpec("B", 3, 5).setPriority(9));
-        reportStatus(0, 2, 0, 0);
-        reportStatus(2, 30, 0, 0);
+        int expiryMinute = (int) Math.ceilDiv(region.getDesiredState(0).expiresAtMillis() - START_MILLIS, 60_000);
+        isOnline = false;
+        advanceTo(toMillis(2));
+        startEvent(createTimedSpec("B", 2, 5).setPriority(9));
 
         assertThat(listCreditedMinutes("A"))
-                .isEqualTo(IntStream.range(0, 18)
-                        .filter(minute -> minute < 3 || minute >= 5)
-                        .boxed()
-                        .toList());
-        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+                .isEqualTo(IntStream.range(0, expiryMinute).boxed().toList());
+        assertThat(listCreditedMinutes("B")).isEmpty();
     }
 
     @Test
-    void creditsALeaseFromTheStartOfASingleUploadWithoutStatus() {
-        startEvent(createTimedSpec("A", 0, 30));
-        region.advanceTo(toMillis(3));
-        startEvent(createTimedSpec("B", 3, 5).setPriority(9));
-        reportStatus(0, 30, 0, 0);
+    void creditsAnIntervalOfAWindowInWhichAnotherEventBeginsItsRampIn() {
+        startEvent(createTimedSpec("A", 0, 10));
+        advanceTo(toMillis(3) + 1);
+        startEvent(createTimedSpec("B", 5, 7).setRampInMillis(120_000).setPriority(9));
 
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16);
-        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
-    }
-
-    @Test
-    void followsTheCommandsOfAnOnlineDeviceWithoutStatus() {
-        displaceFromMinute3To5();
-        IntStream.range(0, 10).forEach(minute -> reportStatus(minute, minute + 1, 0, 0));
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
-        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
-    }
-
-    @Test
-    void followsTheCommandsOfADeviceWithImportedReadings() {
-        displaceFromMinute3To5();
-        reportStatus(-60, 60, 0, 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
-        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
-    }
-
-    @Test
-    void creditsABacklogWithoutStatusAfterTheReadingsBeforeTheEventHaveExpired() {
-        displaceFromMinute3To5();
-        reportStatus(0, 8, 0, 0);
-        retainedFromMinute = 0;
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
-    }
-
-    @Test
-    void creditsABacklogWithoutStatusThatLacksTheReadingOfTheRelease() {
-        displaceFromMinute3To5();
-        reportStatus(4, 8, 0, 0);
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 5, 6, 7);
-    }
-
-    @Test
-    void followsTheCommandsOfADeviceWithoutReadings() {
-        displaceFromMinute3To5();
-
-        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
-        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3);
     }
 
     @Test
     void followsTheCommandsOfAnOnlineDevice() {
         displaceFromMinute3To5();
-        reportStatus(0, 3, getAssignmentIndex("A"), 60);
-        reportStatus(3, 5, getAssignmentIndex("B"), 60);
-        reportStatus(5, 10, region.state.getAppliedIndex(), 0);
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
         assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
@@ -329,10 +206,10 @@ class ResultParticipantsTest {
     /** The device returns in the middle of minute 8, and then gets the release of B. */
     @Test
     void creditsAnOfflineDeviceToTheEventThatItObeyed() {
+        isOnline = false;
         displaceFromMinute3To5();
-        reportStatus(0, 8, getAssignmentIndex("A"), 60);
-        reportStatus(8, 9, region.state.getAppliedIndex(), 30);
-        reportStatus(9, 10, region.state.getAppliedIndex(), 0);
+        advanceTo(toMillis(8) + 30_000);
+        isOnline = true;
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8);
         assertThat(listCreditedMinutes("B")).isEmpty();
@@ -340,11 +217,10 @@ class ResultParticipantsTest {
 
     @Test
     void creditsAScheduledEventThatAnOfflineDeviceBeganAfterItsDisplacement() {
+        isOnline = false;
         startEvent(createTimedSpec("A", 4, 10));
-        region.advanceTo(toMillis(1));
+        advanceTo(toMillis(1));
         startEvent(createTimedSpec("B", 1, 3).setPriority(9));
-        reportStatus(0, 4, getAssignmentIndex("A"), 0);
-        reportStatus(4, 10, getAssignmentIndex("A"), 60);
 
         assertThat(listCreditedMinutes("A")).containsExactly(4, 5, 6, 7, 8, 9);
     }
@@ -352,15 +228,15 @@ class ResultParticipantsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 20})
     void creditsTheCommandingEventWhileAnOfflineDeviceObeysACancelledOne(int cancelRampMinutes) {
+        isOnline = false;
         startEvent(createTimedSpec("A", 0, 60));
-        region.advanceTo(toMillis(3));
+        advanceTo(toMillis(3));
         region.deliverEvent(createTimedSpec("A", 0, 60)
                 .setRevision(2)
                 .setIsCancelled(true)
                 .setCancelRampMillis(cancelRampMinutes * 60_000L));
-        region.advanceTo(toMillis(4));
+        advanceTo(toMillis(4));
         startEvent(createTimedSpec("B", 4, 8).setPriority(9));
-        reportStatus(0, 10, getAssignmentIndex("A"), 60);
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
         assertThat(listCreditedMinutes("B")).containsExactly(4, 5, 6, 7);
@@ -369,10 +245,10 @@ class ResultParticipantsTest {
 
     @Test
     void creditsTheDisplacingEventFromTheEndOfTheEventThatAnOfflineDeviceObeys() {
+        isOnline = false;
         startEvent(createTimedSpec("A", 0, 6));
-        region.advanceTo(toMillis(3));
+        advanceTo(toMillis(3));
         startEvent(createTimedSpec("B", 3, 10).setPriority(9));
-        reportStatus(0, 10, getAssignmentIndex("A"), 60);
 
         assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5);
         assertThat(listCreditedMinutes("B")).containsExactly(6, 7, 8, 9);
@@ -381,7 +257,7 @@ class ResultParticipantsTest {
     @Test
     void makesNoEventDayOfAnEventThatIsCancelledWithARampBeforeItsStart() {
         startEvent(createTimedSpec("A", 5, 60));
-        region.advanceTo(toMillis(2));
+        advanceTo(toMillis(2));
         region.deliverEvent(
                 createTimedSpec("A", 5, 60).setRevision(2).setIsCancelled(true).setCancelRampMillis(600_000));
 
@@ -393,7 +269,7 @@ class ResultParticipantsTest {
     void leavesALongPostponementOutOfTheRampIn() {
         int weekMinutes = 7 * 24 * 60;
         startEvent(createTimedSpec("A", 5, 10).setRampInMillis(300_000));
-        region.advanceTo(toMillis(2));
+        advanceTo(toMillis(2));
         region.deliverEvent(createTimedSpec("A", weekMinutes + 5, weekMinutes + 10)
                 .setRampInMillis(300_000)
                 .setRevision(2));
@@ -409,7 +285,7 @@ class ResultParticipantsTest {
         region.deliverEvent(createTimedSpec("WIDE", 0, 10));
         startSurveyedEvent("WIDE", 4, 1);
         startEvent(createTimedSpec("A", 9, 20).setRampInMillis(300_000));
-        region.advanceTo(toMillis(postponementMinute));
+        advanceTo(toMillis(postponementMinute));
         region.deliverEvent(createTimedSpec("A", weekMinutes, weekMinutes + 10)
                 .setRampInMillis(300_000)
                 .setRevision(2));
@@ -420,7 +296,7 @@ class ResultParticipantsTest {
     @Test
     void creditsTheHomeInWhichTheDeviceWasCurtailed() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(11));
+        advanceTo(toMillis(11));
         for (String homeId : List.of("second", "third")) {
             region.enrollDevices(List.of(RegionFixture.createDevice(0)
                     .setHomeId(homeId)
@@ -475,16 +351,23 @@ class ResultParticipantsTest {
 
     /** Runs an event whose adjustment period is from minute -60 to 60. */
     private List<IntervalRange> listAdjustmentExclusions() {
-        region.advanceTo(toMillis(180));
+        advanceTo(toMillis(180));
         startEvent(createTimedSpec("PEAK", 180, 190));
         return listParticipants("PEAK", BaselineMethod.NYISO_5_OF_10).getFirst().excludedIntervals();
     }
 
+    private void advanceTo(long timeMillis) {
+        if (isOnline) {
+            region.confirmStates(0);
+        }
+        region.advanceTo(timeMillis);
+    }
+
     private void displaceFromMinute3To5() {
         startEvent(createTimedSpec("A", 0, 10));
-        region.advanceTo(toMillis(3));
+        advanceTo(toMillis(3));
         startEvent(createTimedSpec("B", 3, 60).setPriority(9));
-        region.advanceTo(toMillis(5));
+        advanceTo(toMillis(5));
         region.deliverEvent(createTimedSpec("B", 3, 60).setRevision(2).setIsCancelled(true));
     }
 
@@ -495,47 +378,13 @@ class ResultParticipantsTest {
                 .setNotBeforeMillis(beginMillis > region.nowMillis ? beginMillis : 0));
     }
 
-    private long getAssignmentIndex(String eventId) {
-        return region.getEvent(eventId).changes().getFirst().logIndex();
-    }
-
-    /** Stores the readings in one log entry. */
-    private void reportStatus(int startMinute, int endMinute, long appliedIndex, int curtailedSeconds) {
-        var status = new Status(appliedIndex, curtailedSeconds, statusByMinute.size() + 1);
-        IntStream.range(startMinute, endMinute).forEach(minute -> statusByMinute.put(minute, status));
-    }
-
     private Participant getParticipant(String eventId) {
         return listParticipants(eventId, BaselineMethod.CONTROL_GROUP).getFirst();
     }
 
     private List<Participant> listParticipants(String eventId, BaselineMethod method) {
-        region.advanceTo(Math.max(region.nowMillis, toMillis(100)));
-        RegionEvent event = region.getEvent(eventId);
-        EventWindow window = EventWindow.computeWindow(event, 60);
-        VerificationParameters parameters = new VerificationParameters(
-                        method,
-                        Instant.ofEpochMilli(window.startMillis()),
-                        Instant.ofEpochMilli(window.endMillis()),
-                        60,
-                        ZoneOffset.UTC,
-                        List.of(),
-                        List.of(),
-                        0,
-                        1)
-                .withEventFacts(EventParticipants.describeEvent(event, 60, region.nowMillis));
-        int startMinute = (int) ((window.startMillis() - START_MILLIS) / 60_000);
-        List<RegionEvent> otherEvents = region.state.getEvents().stream()
-                .filter(other -> !other.getEventId().equals(eventId))
-                .toList();
-        return new EventParticipants(
-                        event,
-                        otherEvents,
-                        region.state.getRegistry(),
-                        parameters,
-                        List.of(),
-                        createLoader(startMinute))
-                .listParticipants(0, List.of());
+        advanceTo(Math.max(region.nowMillis, toMillis(100)));
+        return region.listParticipants(eventId, method, 60);
     }
 
     private List<Integer> listCreditedMinutes(String eventId) {
@@ -547,24 +396,6 @@ class ResultParticipantsTest {
                         excluded.stream().allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
                 .mapToObj(offset -> startMinute + offset)
                 .toList();
-    }
-
-    private ReadingLoader createLoader(int windowStartMinute) {
-        return (firstIndex, endIndex, intervals) -> {
-            if (windowStartMinute + intervals.start() < retainedFromMinute) {
-                throw new ReadingsExpiredException("intervals=" + intervals + " have expired");
-            }
-            var query = new ReadingQuery(0, firstIndex, endIndex, 0, intervals.countIntervals() * 60_000L);
-            var block = new ReadingBlock(query.withAppliedIndexes(), 60);
-            for (int column = 0; column < intervals.countIntervals(); column++) {
-                Status status = statusByMinute.get(windowStartMinute + intervals.start() + column);
-                if (status != null) {
-                    block.recordIndexes(0, column, 1, status.appliedIndex(), status.readingsIndex());
-                    block.addReading(0, column, 0, status.curtailedSeconds(), /* isImpossible= */ false);
-                }
-            }
-            return block;
-        };
     }
 
     private static EventSpec.Builder createTimedSpec(String eventId, int startMinute, int endMinute) {

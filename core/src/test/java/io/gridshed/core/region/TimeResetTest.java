@@ -25,9 +25,9 @@ class TimeResetTest {
                 change.setPutProgram(Program.newBuilder().setName("standard").setMinRestMillis(REST_MILLIS)));
         region.startEvent("E1", 0, 1);
         region.releaseDevices("E1", 1);
-        region.confirmReleases(1);
+        region.confirmStates(1);
         region.advanceBy(Duration.ofDays(365));
-        region.confirmReleases(0);
+        region.confirmStates(0);
 
         region.nowMillis = RESET_MILLIS;
         region.applyEntry(
@@ -45,10 +45,14 @@ class TimeResetTest {
         region.startEvent("E1", 0, 1);
         region.releaseDevices("E1", 1);
         region.advanceBy(Duration.ofDays(365));
+        region.deliverEvent(RegionFixture.createSpec("late", 1).setEndMillis(region.nowMillis + 3_600_000));
+        region.addDevices("late", 0);
 
         resetTime();
 
-        assertThat(findEligibleDevices(START_MILLIS + delayMillis)).containsExactly(1);
+        assertThat(findEligibleDevices(START_MILLIS + delayMillis)).contains(1);
+        assertThat(findEligibleDevices(RESET_MILLIS + REST_MILLIS + ControlTiming.MIN_LEASE.toMillis() - 1))
+                .doesNotContain(0);
         assertThat(findEligibleDevices(RESET_MILLIS + delayMillis)).containsExactly(0, 1);
     }
 

@@ -2,7 +2,7 @@ package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowTable;
 
@@ -28,8 +28,9 @@ final class UnconfirmedCommands {
         if (observations.getConfirmedIndex(deviceIndex) >= shadows.getCommandIndex(deviceIndex)) {
             return false;
         }
-        long endMillis =
-                Math.max(registry.getLastReleaseMillis(deviceIndex), shadows.getCurtailmentEndMillis(deviceIndex));
-        return endMillis > state.getLoggedTimeMillis() - RegionEvent.MAX_LEASE_MILLIS;
+        long timeMillis = state.getLoggedTimeMillis();
+        // Only a period from a former region can end after the present time.
+        return shadows.getCurtailmentEndMillis(deviceIndex) > timeMillis - ControlTiming.MAX_LEASE.toMillis()
+                || registry.getLastCurtailmentEndMillis(deviceIndex) > timeMillis;
     }
 }

@@ -2,10 +2,8 @@ package io.gridshed.region.control;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
@@ -14,6 +12,7 @@ import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -27,7 +26,6 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ResetTimeEntry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.LogUnavailableException;
@@ -133,8 +131,8 @@ public final class ControlLog implements ControlPlane {
     }
 
     @Override
-    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
-        return appendEntry(entry -> entry.setUsageWaiver(waiver));
+    public CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations) {
+        return appendEntry(entry -> entry.setConfirmations(confirmations));
     }
 
     @Override
@@ -265,23 +263,6 @@ public final class ControlLog implements ControlPlane {
                         .setRevision(spec.getRevision())
                         .setTargetWatts(spec.getTargetWatts())
                         .build()));
-    }
-
-    /**
-     * Commits the waivers that are due, and returns {@code result} with transfer records that include them. A record is
-     * written before its device can confirm the release. Call it when the release is in effect; it blocks.
-     */
-    ControlResult applyWaivers(ControlResult result) {
-        if (!UsageWaivers.hasWaivableCharges(result.getTransferRecordsList())) {
-            return result;
-        }
-        UsageWaivers.planWaivers(observations, this::getRegionTimeMillis)
-                .forEach(waiver -> appendUsageWaiver(waiver).join());
-        return result.toBuilder()
-                .clearTransferRecords()
-                .addAllTransferRecords(Lists.transform(
-                        result.getTransferRecordsList(), record -> UsageWaivers.removeWaivedCharges(state, record)))
-                .build();
     }
 
     /**

@@ -1,9 +1,9 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.gateway.shard.ControlReplica;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,8 +23,8 @@ public interface ControlPlane extends ControlReplica {
      */
     CompletableFuture<ControlResult> appendRound(RoundEntry round);
 
-    /** Commits a waiver, and completes once {@link #getState} shows it. Repeating one changes nothing. */
-    CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver);
+    /** Commits confirmations, and completes once {@link #getState} shows them. Repeating them changes nothing. */
+    CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations);
 
     /** Commits the next version of the candidate table, and completes once {@link #getState} shows it. */
     CompletableFuture<ControlResult> appendPresence(PresenceEntry presence);

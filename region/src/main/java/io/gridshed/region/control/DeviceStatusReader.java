@@ -1,7 +1,5 @@
 package io.gridshed.region.control;
 
-import com.google.common.collect.Comparators;
-import com.google.common.primitives.Longs;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.PowerMeasurement;
@@ -10,7 +8,8 @@ import io.gridshed.core.observation.proto.DeviceObservation;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.ControlTiming;
-import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.EventPeriods;
+import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.Action;
@@ -22,15 +21,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Describes one device from committed state and observations. */
 public final class DeviceStatusReader {
     /** The part of a lease that is left at least when its renewal is due. */
     private static final long MIN_REMAINING_LEASE_MILLIS =
             ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
-
-    private static final long MAX_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.plus(ControlTiming.LEASE_STAGGER).toMillis();
 
     /** The region keeps an action only while it is desired. */
     private static final String EARLIER_ACTION = "the one that it was sent before the release";
@@ -70,8 +67,7 @@ public final class DeviceStatusReader {
                 .addAllCommands(findCommands(deviceIndex))
                 .setOwnershipStartMillis(registry.getOwnershipStartMillis(deviceIndex))
                 .addAllFormerRegions(registry.listFormerRegions(deviceIndex));
-        Optional<DeviceCurtailment> known =
-                findCurtailment(deviceIndex, observation, desired, status.getCommandsList(), nowMillis);
+        Optional<DeviceCurtailment> known = findCurtailment(deviceIndex, observation, desired, nowMillis);
         coverUnknownLease(known, deviceIndex, observation, status.getCommandsList(), nowMillis)
                 .ifPresent(status::setCurtailment);
         long measurement = observation.getMeasurement();
@@ -129,105 +125,69 @@ public final class DeviceStatusReader {
     }
 
     /**
-     * Returns the curtailment that the device holds. The desired state alone does not say: a release in a cancel ramp
-     * takes effect later, an unconfirmed release may not have arrived, and a curtailment stays desired after its expiry.
+     * Returns the curtailment that the device holds, from its periods. The desired state alone does not say: a release in a cancel
+     * ramp takes effect later, an unconfirmed release may not have arrived, and a curtailment stays desired after its expiry.
      */
     private Optional<DeviceCurtailment> findCurtailment(
-            int deviceIndex,
-            DeviceObservation observation,
-            DesiredState desired,
-            List<DeviceCommand> commands,
-            long nowMillis) {
-        if (commands.isEmpty() || state.isOptedOutLocally(deviceIndex)) {
+            int deviceIndex, DeviceObservation observation, DesiredState desired, long nowMillis) {
+        if (state.isOptedOutLocally(deviceIndex)) {
             return Optional.empty();
         }
-        RegionEvent event = state.findEvent(commands.getLast().getEventId()).orElseThrow();
-        DeviceCurtailment.Builder curtailment =
-                DeviceCurtailment.newBuilder().setEventId(event.getEventId()).setAction(EARLIER_ACTION);
+        // An observed confirmation rules a period out up to a second before its entry does.
+        List<PeriodCohort> superseded = listPeriods(EventPeriods::superseded, deviceIndex, nowMillis).stream()
+                .filter(cohort -> cohort.period().getSupersededIndex() > observation.getConfirmedIndex())
+                .toList();
         if (desired.isCurtailment() && desired.expiresAtMillis() > nowMillis) {
-            curtailment
-                    .setAction(describeAction(desired.action()))
-                    .setPhase(getPhase(desired, event, nowMillis))
-                    .setEndMillis(state.getShadows().getCurtailmentEndMillis(deviceIndex));
-            if (!hasConfirmedCommand(deviceIndex, observation)) {
-                // The device may still hold the longer lease of a displaced event, or of an earlier revision.
-                long confirmedIndex = observation.getConfirmedIndex();
-                return findUnconfirmedRelease(
-                                deviceIndex, confirmedIndex, commands, Long.MAX_VALUE, curtailment.getEndMillis())
-                        .or(() -> Optional.of(coverEarlierBegin(
-                                curtailment.build(), deviceIndex, confirmedIndex, commands, nowMillis)));
-            }
-        } else if (!hasConfirmedCommand(deviceIndex, observation)) {
-            return findUnconfirmedRelease(
-                    deviceIndex, observation.getConfirmedIndex(), commands, Long.MAX_VALUE, nowMillis);
-        } else if (desired.action() instanceof Action.Release release && !hasReportedRelease(observation)) {
-            // A ramp of format version 3 or earlier has no limit, which reads as 0.
-            long limitedEndMillis = state.getShadows().getCurtailmentEndMillis(deviceIndex);
-            long lastLeaseIndex = event.revisions().stream()
-                    .filter(revision -> revision.cancelMillis() == 0)
-                    .mapToLong(EventRevision::logIndex)
-                    .reduce(commands.getLast().getIndex(), Math::max);
-            curtailment
-                    .setPhase(DeviceCurtailment.Phase.PHASE_CANCEL_RAMP)
-                    .setEndMillis(Longs.min(
-                            release.releaseAtMillis(),
-                            limitedEndMillis == 0 ? Long.MAX_VALUE : limitedEndMillis,
-                            event.getExpiryMillis(deviceIndex, lastLeaseIndex)));
+            return Optional.of(describeDesiredState(deviceIndex, desired, superseded, nowMillis));
         }
-        return curtailment.getEndMillis() > nowMillis ? Optional.of(curtailment.build()) : Optional.empty();
+        if (!superseded.isEmpty()) {
+            return Optional.of(describePeriod(
+                    superseded.getFirst(), deviceIndex, DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED, 0));
+        }
+        return listPeriods(EventPeriods::current, deviceIndex, nowMillis).stream()
+                .filter(cohort -> cohort.isRamp() && !hasReportedRelease(observation))
+                .findFirst()
+                .map(ramp -> describePeriod(ramp, deviceIndex, DeviceCurtailment.Phase.PHASE_CANCEL_RAMP, 0));
     }
 
-    /**
-     * Replaces an unconfirmed {@code scheduled} phase if a replaced state may curtail the device at {@code nowMillis}.
-     * The end stays that of {@code curtailment}, which the device may have applied too.
-     */
-    private DeviceCurtailment coverEarlierBegin(
-            DeviceCurtailment curtailment,
-            int deviceIndex,
-            long confirmedIndex,
-            List<DeviceCommand> commands,
-            long nowMillis) {
-        if (curtailment.getPhase() != DeviceCurtailment.Phase.PHASE_SCHEDULED) {
-            return curtailment;
-        }
-        return findUnconfirmedRelease(deviceIndex, confirmedIndex, commands, nowMillis, nowMillis)
-                .map(earlier -> earlier.toBuilder()
-                        .setEndMillis(curtailment.getEndMillis())
-                        .build())
-                .orElse(curtailment);
-    }
-
-    /**
-     * Returns the longest lease of a replaced state that the device may hold, if it may begin by {@code maxBeginMillis}
-     * and ends after {@code afterMillis}. Only a confirmation rules one out: the observations are lost in a restart, and a
-     * device may apply a command whose confirmation never arrives.
-     */
-    private Optional<DeviceCurtailment> findUnconfirmedRelease(
-            int deviceIndex, long confirmedIndex, List<DeviceCommand> commands, long maxBeginMillis, long afterMillis) {
-        DeviceCurtailment.Builder longest = DeviceCurtailment.newBuilder()
-                .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
-                .setAction(EARLIER_ACTION);
-        for (int index = 0; index < commands.size(); index++) {
-            DeviceCommand command = commands.get(index);
-            long releaseIndex = index + 1 < commands.size()
-                    ? commands.get(index + 1).getIndex()
-                    : state.getShadows().getCommandIndex(deviceIndex);
-            if (command.getIsCurtailment() && Math.max(confirmedIndex, command.getIndex()) < releaseIndex) {
-                RegionEvent event = state.findEvent(command.getEventId()).orElseThrow();
-                long endMillis =
-                        computeLatestEndMillis(event, deviceIndex, command.getIndex(), releaseIndex, confirmedIndex);
-                List<Long> beginsMillis = listPossibleBegins(event, command.getIndex(), releaseIndex, confirmedIndex);
-                // The present limit bounds the assignment's earlier states, unless an advanced begin has lowered it.
-                if (index == commands.size() - 1 && Comparators.isInOrder(beginsMillis, Comparator.naturalOrder())) {
-                    endMillis = Math.min(endMillis, state.getShadows().getLimitEndMillis(deviceIndex));
-                }
-                if (endMillis > longest.getEndMillis()
-                        && beginsMillis.stream().anyMatch(beginMillis -> beginMillis <= maxBeginMillis)) {
-                    longest.setEventId(event.getEventId()).setEndMillis(endMillis);
-                }
+    /** A superseded period is shown instead if it ends later, or may curtail the device while {@code desired} is only scheduled. */
+    private DeviceCurtailment describeDesiredState(
+            int deviceIndex, DesiredState desired, List<PeriodCohort> superseded, long nowMillis) {
+        long endMillis = state.getShadows().getCurtailmentEndMillis(deviceIndex);
+        for (PeriodCohort cohort : superseded) {
+            if (cohort.getEndMillis(deviceIndex) > endMillis
+                    || (cohort.getStartMillis() <= nowMillis && nowMillis < desired.notBeforeMillis())) {
+                return describePeriod(
+                        cohort, deviceIndex, DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED, endMillis);
             }
         }
-        return longest.getEndMillis() > afterMillis ? Optional.of(longest.build()) : Optional.empty();
+        return DeviceCurtailment.newBuilder()
+                .setEventId(desired.eventId())
+                .setAction(describeAction(desired.action()))
+                .setPhase(getPhase(desired, state.findEvent(desired.eventId()).orElseThrow(), nowMillis))
+                .setEndMillis(endMillis)
+                .build();
+    }
+
+    /** Returns those of the device's periods that are neither empty nor over, latest end first. */
+    private List<PeriodCohort> listPeriods(
+            Function<EventPeriods, List<PeriodCohort>> getCohorts, int deviceIndex, long nowMillis) {
+        return state.getEvents().stream()
+                .flatMap(event -> getCohorts.apply(event.periods()).stream())
+                .filter(cohort -> cohort.devices().contains(deviceIndex)
+                        && cohort.getEndMillis(deviceIndex) > Math.max(nowMillis, cohort.getStartMillis()))
+                .sorted(Comparator.comparingLong(cohort -> -cohort.getEndMillis(deviceIndex)))
+                .toList();
+    }
+
+    private static DeviceCurtailment describePeriod(
+            PeriodCohort cohort, int deviceIndex, DeviceCurtailment.Phase phase, long minEndMillis) {
+        return DeviceCurtailment.newBuilder()
+                .setEventId(cohort.period().getEventId())
+                .setAction(EARLIER_ACTION)
+                .setPhase(phase)
+                .setEndMillis(Math.max(minEndMillis, cohort.getEndMillis(deviceIndex)))
+                .build();
     }
 
     /** Until the device confirms a command since its adoption or the rebuild, it may hold a lease that this log lacks. */
@@ -243,7 +203,7 @@ public final class DeviceStatusReader {
                 .reduce(0, Math::max);
         long adoptionMillis = state.getRegistry().getOwnershipStartMillis(deviceIndex);
         long takeoverMillis = Math.max(rebuildMillis, adoptionMillis);
-        long endMillis = takeoverMillis + MAX_LEASE_MILLIS;
+        long endMillis = takeoverMillis + ControlTiming.MAX_LEASE.toMillis();
         boolean isReplaced = hasConfirmedCommand(deviceIndex, observation)
                 || commands.stream()
                         .anyMatch(command -> command.getTimeMillis() > takeoverMillis
@@ -256,52 +216,16 @@ public final class DeviceStatusReader {
                     .setEndMillis(Math.max(curtailment.getEndMillis(), endMillis))
                     .build());
         }
-        // A device brings the time of its last release from its former region.
-        long releaseMillis = Math.min(adoptionMillis, state.getRegistry().getLastReleaseMillis(deviceIndex));
-        long leaseStartMillis = Math.max(releaseMillis, rebuildMillis);
+        // A device brings the end of its last period from its former region.
+
         return Optional.of(DeviceCurtailment.newBuilder()
                         .setPhase(DeviceCurtailment.Phase.PHASE_RELEASE_UNCONFIRMED)
                         .setAction(UNKNOWN_ACTION)
-                        .setEndMillis(leaseStartMillis + MAX_LEASE_MILLIS)
+                        .setEndMillis(Math.max(
+                                state.getRegistry().getLastCurtailmentEndMillis(deviceIndex),
+                                rebuildMillis + ControlTiming.MAX_LEASE.toMillis()))
                         .build())
                 .filter(curtailment -> curtailment.getEndMillis() > nowMillis);
-    }
-
-    /** Returns the event's planned begin in each revision that the device may follow in one assignment, in log order. */
-    private static List<Long> listPossibleBegins(
-            RegionEvent event, long assignmentIndex, long releaseIndex, long confirmedIndex) {
-        List<Long> beginsMillis = new ArrayList<>();
-        for (EventRevision revision : event.revisions()) {
-            if (revision.logIndex() <= Math.max(assignmentIndex, confirmedIndex)) {
-                beginsMillis.clear();
-            }
-            // The revision at releaseIndex counts too, because it may have lowered the duration limit.
-            if (revision.logIndex() <= releaseIndex) {
-                beginsMillis.add(CommandTimes.getPlannedBeginMillis(event, revision));
-            }
-        }
-        return beginsMillis;
-    }
-
-    /** Bounds the end of each state of one assignment, from the one that the device has confirmed on. */
-    private static long computeLatestEndMillis(
-            RegionEvent event, int deviceIndex, long assignmentIndex, long releaseIndex, long confirmedIndex) {
-        long leaseEndMillis = event.getExpiryMillis(deviceIndex, assignmentIndex);
-        long rampEndMillis = Long.MAX_VALUE;
-        for (EventRevision revision : event.revisions()) {
-            if (revision.logIndex() <= assignmentIndex || revision.logIndex() >= releaseIndex) {
-                continue;
-            }
-            boolean isConfirmed = revision.logIndex() <= confirmedIndex;
-            if (revision.cancelMillis() == 0) {
-                long expiryMillis = event.getExpiryMillis(deviceIndex, revision.logIndex());
-                leaseEndMillis = isConfirmed ? expiryMillis : Math.max(leaseEndMillis, expiryMillis);
-            } else if (isConfirmed) {
-                rampEndMillis = Math.min(
-                        rampEndMillis, revision.timeMillis() + revision.spec().getCancelRampMillis());
-            }
-        }
-        return Math.min(leaseEndMillis, rampEndMillis);
     }
 
     private static boolean hasReportedRelease(DeviceObservation observation) {

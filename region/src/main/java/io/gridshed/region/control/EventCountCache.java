@@ -4,6 +4,7 @@ import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventCounts;
 import io.gridshed.core.region.AssignmentChange;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -136,7 +137,8 @@ final class EventCountCache {
     private static boolean mayHaveLeasesFromGap(RegionEvent event, LogGap gap, long nowMillis) {
         // A gap has no end until the rebuild has finished.
         long gapEndMillis = gap.getEndMillis() == 0 ? nowMillis : gap.getEndMillis();
-        if (nowMillis >= gapEndMillis + RegionEvent.MAX_LEASE_MILLIS || event.wasFinishedBy(gap.getStartMillis())) {
+        if (nowMillis >= gapEndMillis + ControlTiming.MAX_LEASE.toMillis()
+                || event.wasFinishedBy(gap.getStartMillis())) {
             return false;
         }
         List<EventSpec> specs =
@@ -147,7 +149,7 @@ final class EventCountCache {
         if (specs.stream().mapToInt(EventSpec::getRevision).distinct().count()
                 < event.getSpec().getRevision()) {
             // A revision that this log lacks may have had an earlier start or a later end.
-            return nowMillis < hardEndMillis + RegionEvent.MAX_LEASE_MILLIS;
+            return nowMillis < hardEndMillis + ControlTiming.MAX_LEASE.toMillis();
         }
         return nowMillis < hardEndMillis
                 && specs.stream().anyMatch(spec -> RoundSchedule.getSelectionMillis(spec) <= gapEndMillis);

@@ -4,10 +4,10 @@ import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.archive.ArchivedLog;
@@ -189,8 +189,8 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
-        return control.appendUsageWaiver(waiver);
+    public CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations) {
+        return control.appendConfirmations(confirmations);
     }
 
     @Override

@@ -123,8 +123,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(
                 observer,
-                () -> control.applyWaivers(control.closeOwnership(
-                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds)));
+                () -> control.closeOwnership(
+                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds));
     }
 
     @Override

@@ -3,11 +3,11 @@ package io.gridshed.region.dispatch;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
 import io.gridshed.core.selection.RoundExpander;
@@ -103,10 +103,9 @@ final class DispatchLog {
         return hasRejection(awaitResult(control.appendPresence(entry), "A presence entry"), Rejection.REJECTION_NONE);
     }
 
-    void commitWaiver(UsageWaiverEntry waiver) throws InterruptedException {
-        awaitResult(control.appendUsageWaiver(waiver), "A usage waiver of event_id=" + waiver.getEventId())
-                .ifPresent(result ->
-                        LOG.debug("event_id={} waived_count={}", waiver.getEventId(), result.getUpdatedCount()));
+    void commitConfirmations(ConfirmationsEntry entry) throws InterruptedException {
+        awaitResult(control.appendConfirmations(entry), "An entry of confirmations")
+                .ifPresent(result -> LOG.debug("stage=confirmations log_index={}", result.getLogIndex()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.gridshed.region.dispatch;
 
+import io.gridshed.core.dispatch.ConfirmationPlanner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.ObservedPresence;
@@ -7,13 +8,12 @@ import io.gridshed.core.dispatch.ReboundMeter;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.ControlPlane;
@@ -43,7 +43,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SURVEY_CHECK_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration WAIVER_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CONFIRMATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
     /** This many synthetic devices make the JIT compiler optimize the loops over devices. */
@@ -125,8 +125,8 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         scheduler.tasks.repeatTask(ROUNDS_TASK, Duration.ZERO, scheduler::requestDueRounds);
         scheduler.tasks.repeatTask("dispatch-presence", scheduler.presence::getPollInterval, scheduler::commitPresence);
         scheduler.tasks.repeatTask("dispatch-survey", SURVEY_CHECK_INTERVAL, scheduler::refreshSurvey);
-        scheduler.tasks.repeatTask("dispatch-waivers", WAIVER_INTERVAL, scheduler::commitWaivers);
         scheduler.tasks.repeatTask("dispatch-rebound", IDLE_POLL_INTERVAL, scheduler::measureRebounds);
+        scheduler.tasks.repeatTask("dispatch-confirmations", CONFIRMATION_INTERVAL, scheduler::commitConfirmations);
         return scheduler;
     }
 
@@ -214,16 +214,13 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         }
     }
 
-    private void commitWaivers() throws InterruptedException {
+    private void commitConfirmations() throws InterruptedException {
         if (!canDispatch()) {
             return;
         }
-        for (UsageWaiverEntry waiver : UsageWaivers.planWaivers(observations, control::getRegionTimeMillis)) {
-            log.commitWaiver(waiver);
-        }
-        Optional<UsageWaiverEntry> restStarts = UsageWaivers.planRestStarts(observations, control::getRegionTimeMillis);
-        if (restStarts.isPresent()) {
-            log.commitWaiver(restStarts.get());
+        Optional<ConfirmationsEntry> entry = ConfirmationPlanner.planEntry(observations, control.getRegionTimeMillis());
+        if (entry.isPresent()) {
+            log.commitConfirmations(entry.get());
         }
     }
 

@@ -45,14 +45,6 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
         return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, selectedDevices, range));
     }
 
-    /** Loads readings with the sequence numbers that their devices had applied. */
-    @Nullable
-    ReadingBlock loadAppliedIndexes(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
-        TimeRange range = convertRange(parameters, intervals);
-        return source.readBlock(createQuery(firstDeviceIndex, endDeviceIndex, /* selectedDevices= */ null, range)
-                .withAppliedIndexes());
-    }
-
     /**
      * Restricts the parameters to the readings that retention has kept.
      *

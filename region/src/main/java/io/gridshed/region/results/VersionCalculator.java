@@ -84,8 +84,7 @@ final class VersionCalculator implements AutoCloseable {
                 cut.otherEvents,
                 control.getState().getRegistry(),
                 readings.parameters(),
-                cut.lost.listCreditedIntervals(readings.parameters()),
-                readings::loadAppliedIndexes);
+                cut.lost.listCreditedIntervals(readings.parameters()));
         try (var computation = new VersionComputation(participants, readings, previous, workers)) {
             do {
                 runtime.runComputation(computation::takePages).forEach(pageConsumer);

@@ -281,12 +281,12 @@ class ControlLogTest {
         observations.local().recordConfirmation(2, state.getShadows().getIndex(2));
         advanceTime(EffectTracker.TRANSIT_TIMEOUT);
 
-        List<TransferRecord> records = control.applyWaivers(control.closeOwnership(change, acknowledgement.join(), 10))
-                .getTransferRecordsList();
+        List<TransferRecord> records =
+                control.closeOwnership(change, acknowledgement.join(), 10).getTransferRecordsList();
 
         assertThat(records).extracting(TransferRecord::getSeasonEventCount).containsExactly(0, 1);
         assertThat(records)
-                .extracting(record -> record.getLastReleaseMillis() > 0)
+                .extracting(record -> record.getLastCurtailmentEndMillis() > 0)
                 .containsExactly(false, true);
     }
 

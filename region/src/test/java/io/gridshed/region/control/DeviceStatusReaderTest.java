@@ -355,8 +355,8 @@ class DeviceStatusReaderTest {
             adoption.addRecords(TransferRecord.newBuilder()
                     .setDevice(createDevice("released-" + ageMinutes))
                     .setSourceRegion("south")
-                    .setLastReleaseMillis(
-                            now.minus(Duration.ofMinutes(ageMinutes)).toEpochMilli())
+                    .setLastCurtailmentEndMillis(
+                            now.plus(Duration.ofMinutes(15 - ageMinutes)).toEpochMilli())
                     .setOwnership(createAdoptedList()));
         }
 

@@ -3,12 +3,12 @@ package io.gridshed.region.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.util.concurrent.CompletableFuture;
 
 /** A node with the real state machine, whose barriers and appends complete at once. Subclasses supply the time. */
@@ -66,8 +66,8 @@ public abstract class FakeControlPlane implements ControlPlane {
     }
 
     @Override
-    public CompletableFuture<ControlResult> appendUsageWaiver(UsageWaiverEntry waiver) {
-        return CompletableFuture.completedFuture(applyNextEntry(createEntry().setUsageWaiver(waiver)));
+    public CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations) {
+        return CompletableFuture.completedFuture(applyNextEntry(createEntry().setConfirmations(confirmations)));
     }
 
     @Override

@@ -10,7 +10,7 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
-import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventSpec;
@@ -20,7 +20,6 @@ import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.region.proto.DeliverEventResponse;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +80,7 @@ class RebuildDeliveryTest {
         assertUnconfirmedReleaseCount(3);
         deviceObservations.recordConfirmation(0, state.getShadows().getIndex(0));
         assertUnconfirmedReleaseCount(2);
-        time.advanceTime(Duration.ofMillis(RegionEvent.MAX_LEASE_MILLIS));
+        time.advanceTime(ControlTiming.MAX_LEASE);
         assertUnconfirmedReleaseCount(0);
     }
 

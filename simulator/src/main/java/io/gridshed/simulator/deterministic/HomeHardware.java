@@ -64,6 +64,11 @@ abstract class HomeHardware extends MemoryStorage implements DevicePlatform {
         return runningCurtailment != null;
     }
 
+    /** Returns the event of each of the appliance's curtailments so far, by time in microseconds. */
+    final Map<Range<Long>, String> listCurtailments() {
+        return curtailedMicros.subRangeMap(Range.atMost(context.getNowMicros())).asMapOfRanges();
+    }
+
     final DesiredState getAppliedState() {
         return appliedState;
     }

@@ -104,6 +104,8 @@ public final class Simulation {
         serverFaults.startFaults();
         new ObservationChecker(context, cluster, homes).startChecks();
         new DeviceStatusChecker(context, cluster, homes).startChecks();
+        var periods = new PeriodChecker(context, cluster, homes);
+        periods.startSampling();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");
@@ -124,6 +126,7 @@ public final class Simulation {
 
         SimulatedCluster.REGIONS.forEach(recorder::recordRounds);
 
+        periods.checkCurtailments();
         context.model().checkCurtailments();
         checkHistory();
     }

@@ -3,6 +3,7 @@ package io.gridshed.simulator.dispatch;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.gridshed.core.dispatch.ConfirmationPlanner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.PartitionReader;
@@ -10,7 +11,6 @@ import io.gridshed.core.dispatch.PresencePlanner;
 import io.gridshed.core.dispatch.ReboundMeter;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.observation.DeviceObservations;
@@ -151,9 +151,9 @@ final class LoopRegion {
         return PartitionReader.readWholeRegion(state, observations, settings);
     }
 
-    void commitWaivers() {
-        UsageWaivers.planWaivers(readObservations(), () -> nowMillis)
-                .forEach(waiver -> applyEntry(createEntry().setUsageWaiver(waiver)));
+    void commitConfirmations() {
+        ConfirmationPlanner.planEntry(readObservations(), nowMillis)
+                .ifPresent(entry -> applyEntry(createEntry().setConfirmations(entry)));
     }
 
     void applyChange(RegistryChange.Builder change) {

@@ -34,7 +34,7 @@ class PostponedStartTest {
 
         assertThat(curtailedIndexes).hasSizeGreaterThan(DEVICE_COUNT / 10);
         assertThat(loop.streamDevices()).noneMatch(device -> device.isOnline && device.isCurtailed);
-        region.commitWaivers();
+        region.commitConfirmations();
         assertChargedOnce(curtailedIndexes);
 
         loop.runUntil(2400);

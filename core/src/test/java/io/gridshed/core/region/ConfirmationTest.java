@@ -4,24 +4,25 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
+import io.gridshed.core.dispatch.ConfirmationPlanner;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
-import io.gridshed.core.dispatch.UsageWaivers;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.region.proto.AdoptDevices;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.ReleaseDevices;
-import io.gridshed.core.region.proto.UsageWaiverEntry;
 import java.time.Duration;
-import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Devices 0 and 1 are selected for an event that begins in 4 minutes. */
-class UsageWaiverTest {
+class ConfirmationTest {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long BEGIN_MILLIS = START_MILLIS + 4 * MINUTE_MILLIS;
     private static final long LIMIT_MILLIS = 5 * MINUTE_MILLIS;
@@ -41,36 +42,33 @@ class UsageWaiverTest {
     }
 
     @Test
-    void waivesOnlyTheDeviceThatConfirmedTheCancel() {
+    void removesThePeriodOnlyOfTheDeviceThatConfirmedTheCancel() {
         confirmState(1);
         cancelEvent();
         confirmState(0);
         assertThat(findEligibleDevices()).containsExactly(2);
 
         region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
-        planWaivers().forEach(this::applyWaiver);
+        planEntry().ifPresent(this::applyEntry);
 
         assertThat(findEligibleDevices()).containsExactly(0, 2);
-        assertThat(region.state.getRegistry().getLastReleaseMillis(0)).isZero();
-        assertThat(planWaivers()).isEmpty();
+        assertThat(region.state.getRegistry().getLastCurtailmentEndMillis(0)).isZero();
+        assertThat(planEntry()).isEmpty();
     }
 
-    @Test
-    void waivesMovedDeviceThatConfirmsInItsNewRegionBeforeTheBegin() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsTheEventForAMovedDeviceUnlessItConfirmsItsReleaseBeforeTheBegin(boolean isConfirmed) {
         RegionFixture south = RegionFixture.createRegion(2, 0);
+        region.confirmsDepartures = isConfirmed;
         ControlResult release = region.applyChange(change -> change.setReleaseDevices(
                 ReleaseDevices.newBuilder().addDeviceIds("d0").setDestinationRegion("south")));
         south.applyChange(change -> change.setAdoptDevices(
                 AdoptDevices.newBuilder().setEpoch(3).addAllRecords(release.getTransferRecordsList())));
-        observations.recordConfirmation(0, south.state.getShadows().getIndex(0));
 
-        UsageWaivers.planWaivers(
-                        PartitionReader.readWholeRegion(south.state, observations, DispatchSettings.DEFAULT),
-                        () -> south.nowMillis)
-                .forEach(waiver -> south.applyEntry(entry -> entry.setUsageWaiver(waiver)));
-
-        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isZero();
-        assertThat(south.state.getRegistry().getLastReleaseMillis(0)).isZero();
+        assertThat(south.state.getRegistry().getSeasonEventCount(0)).isEqualTo(isConfirmed ? 0 : 1);
+        assertThat(south.state.getRegistry().getLastCurtailmentEndMillis(0))
+                .isEqualTo(isConfirmed ? 0 : BEGIN_MILLIS + LIMIT_MILLIS);
     }
 
     @Test
@@ -78,7 +76,7 @@ class UsageWaiverTest {
         for (int minutes = 1; minutes <= 2; minutes++) {
             region.deliverEvent(createSpec("E1", 1 + minutes).setStartMillis(BEGIN_MILLIS + minutes * MINUTE_MILLIS));
             confirmState(0);
-            planWaivers().forEach(this::applyWaiver);
+            planEntry().ifPresent(this::applyEntry);
             region.advanceTo(BEGIN_MILLIS + 30_000);
             region.state.restoreSnapshot(region.state.captureSnapshot().toList().iterator());
         }
@@ -92,7 +90,7 @@ class UsageWaiverTest {
     void keepsTheDurationLimitThroughAPostponementThatIsUndone() {
         region.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS + MINUTE_MILLIS));
         confirmState(0);
-        planWaivers().forEach(this::applyWaiver);
+        planEntry().ifPresent(this::applyEntry);
         region.deliverEvent(createSpec("E1", 3).setStartMillis(BEGIN_MILLIS));
 
         assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(BEGIN_MILLIS + LIMIT_MILLIS);
@@ -115,59 +113,63 @@ class UsageWaiverTest {
         cancelEvent();
         confirmState(2);
 
-        planWaivers().forEach(this::applyWaiver);
+        planEntry().ifPresent(this::applyEntry);
 
         assertThat(region.state.getRegistry().getSeasonEventCount(2)).isEqualTo(1);
-        assertThat(region.state.getRegistry().getLastReleaseMillis(2)).isEqualTo(1000 * Math.ceilDiv(endMillis, 1000));
+        assertThat(region.state.getRegistry().getLastCurtailmentEndMillis(2))
+                .isEqualTo(1000 * Math.ceilDiv(endMillis, 1000));
     }
 
     @Test
-    void chargesDeviceWhoseConfirmationIsSeenAfterTheOriginalBegin() {
+    void countsDeviceWhoseConfirmationIsSeenAfterTheOriginalBegin() {
         region.deliverEvent(createSpec("E1", 2).setStartMillis(BEGIN_MILLIS + MINUTE_MILLIS));
         cancelEvent();
         region.advanceTo(BEGIN_MILLIS);
         confirmState(0);
+        applyEntry(planEntry().orElseThrow());
 
-        assertThat(planWaivers()).isEmpty();
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
     }
 
     @Test
-    void ignoresWaiverOfDeviceThatWasAddedAgainSinceTheObservation() {
+    void keepsThePeriodOfDeviceThatWasAddedAgainSinceTheObservation() {
         region.releaseDevices("E1", 0);
         confirmState(0);
-        UsageWaiverEntry stale = Iterables.getOnlyElement(planWaivers());
+        ConfirmationsEntry stale = planEntry().orElseThrow();
         addDevices(BEGIN_MILLIS, 0);
         cancelEvent();
-        applyWaiver(stale);
+        applyEntry(stale);
 
         assertThat(findEligibleDevices()).containsExactly(2);
     }
 
     @Test
-    void chargesWaivedDeviceAgainAndRestartsItsDurationLimit() {
+    void countsUnstartedDeviceAgainAndRestartsItsDurationLimit() {
         long postponedMillis = BEGIN_MILLIS + 30 * MINUTE_MILLIS;
         region.deliverEvent(createSpec("E1", 2).setStartMillis(postponedMillis));
         region.releaseDevices("E1", 0, 1);
         confirmState(0);
-        UsageWaiverEntry waiver = Iterables.getOnlyElement(planWaivers());
-        applyWaiver(waiver);
+        ConfirmationsEntry confirmations = planEntry().orElseThrow();
+        applyEntry(confirmations);
         region.advanceTo(postponedMillis - MINUTE_MILLIS);
         addDevices(postponedMillis, 0);
-        applyWaiver(waiver);
+        applyEntry(confirmations);
 
         assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
         assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(postponedMillis + LIMIT_MILLIS);
     }
 
     @Test
-    void earlierStartAdvancesDurationLimitAndEndsWaivers() {
+    void earlierStartAdvancesDurationLimitAndStartsThePeriod() {
         region.deliverEvent(createSpec("E1", 2));
         assertThat(region.getDesiredState(0).notBeforeMillis()).isZero();
         assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(START_MILLIS + LIMIT_MILLIS);
 
         region.releaseDevices("E1", 0);
         confirmState(0);
-        assertThat(planWaivers()).isEmpty();
+        applyEntry(planEntry().orElseThrow());
+
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(1);
 
         region.advanceTo(START_MILLIS + LIMIT_MILLIS);
         assertThat(region.getCurtailedDevices()).isEmpty();
@@ -188,14 +190,14 @@ class UsageWaiverTest {
         observations.recordConfirmation(deviceIndex, region.state.getShadows().getIndex(deviceIndex));
     }
 
-    private List<UsageWaiverEntry> planWaivers() {
-        return UsageWaivers.planWaivers(
+    private Optional<ConfirmationsEntry> planEntry() {
+        return ConfirmationPlanner.planEntry(
                 PartitionReader.readWholeRegion(region.state, observations, DispatchSettings.DEFAULT),
-                () -> region.nowMillis);
+                region.nowMillis);
     }
 
-    private void applyWaiver(UsageWaiverEntry waiver) {
-        region.applyEntry(entry -> entry.setUsageWaiver(waiver));
+    private void applyEntry(ConfirmationsEntry confirmations) {
+        region.applyEntry(entry -> entry.setConfirmations(confirmations));
     }
 
     private RoaringBitmap findEligibleDevices() {

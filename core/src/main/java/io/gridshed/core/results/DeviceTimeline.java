@@ -1,0 +1,109 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.results.EventExtent.Phase;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One device's curtailment periods in all events, and the division of its intervals among those events.
+ *
+ * <p>The division reads no reading, and does not know for which event it is asked. No log entry after an interval's end takes
+ * that interval from an event, so versions with different cuts agree.
+ */
+final class DeviceTimeline {
+    record Period(EventExtent extent, long commandIndex, long startMillis, long endMillis) {
+        boolean overlapsRange(long fromMillis, long toMillis) {
+            return startMillis < toMillis && endMillis > fromMillis;
+        }
+    }
+
+    private final List<Period> periods = new ArrayList<>();
+    private final SortedMap<Long, EventExtent> selectionsByLogIndex = new TreeMap<>();
+
+    void addSelection(long logIndex, EventExtent extent) {
+        selectionsByLogIndex.put(logIndex, extent);
+    }
+
+    void addPeriod(Period period) {
+        if (period.startMillis < period.endMillis) {
+            periods.add(period);
+            periods.sort(Comparator.comparingLong(Period::commandIndex));
+        }
+    }
+
+    /** Returns the periods that are not empty, oldest command first. */
+    List<Period> getPeriods() {
+        return periods;
+    }
+
+    /** Returns from when no older period covers {@code period}, or {@link Long#MAX_VALUE} if older ones cover it to its end. */
+    long getEffectiveStartMillis(Period period) {
+        long startMillis = period.startMillis;
+        for (Period older : periods) {
+            if (older.commandIndex < period.commandIndex && older.startMillis <= startMillis) {
+                startMillis = Math.max(startMillis, older.endMillis);
+            }
+        }
+        return startMillis < period.endMillis ? startMillis : Long.MAX_VALUE;
+    }
+
+    /** Returns the event of each selection of the device, oldest first. */
+    Collection<EventExtent> getSelections() {
+        return selectionsByLogIndex.values();
+    }
+
+    /**
+     * Returns each event's weight in one interval, in milliseconds. Its share is that weight divided by their sum. The map is
+     * empty if the interval has no period, and no event that has selected the device measures it.
+     *
+     * <p>Of the events with a period in the interval, only those in the highest {@link Phase} count, so no unsettled ramp takes
+     * a payment from a window. Where periods overlap, the older applies: the device is not known to have the newer command.
+     */
+    Map<EventExtent, Long> computeWeights(long fromMillis, long toMillis) {
+        List<Period> overlapping = periods.stream()
+                .filter(period -> period.overlapsRange(fromMillis, toMillis))
+                .toList();
+        if (overlapping.isEmpty()) {
+            return computeIdleWeights(fromMillis, toMillis);
+        }
+        Phase highestPhase = overlapping.stream()
+                .map(period -> period.extent.findPhase(fromMillis))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        Map<EventExtent, Long> weights = new LinkedHashMap<>();
+        RangeSet<Long> remaining = TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis)));
+        for (Period period : overlapping) {
+            if (period.extent.findPhase(fromMillis) == highestPhase) {
+                Range<Long> range = Range.closedOpen(period.startMillis, period.endMillis);
+                for (Range<Long> part : remaining.subRangeSet(range).asRanges()) {
+                    weights.merge(period.extent, part.upperEndpoint() - part.lowerEndpoint(), Long::sum);
+                }
+                remaining.remove(range);
+            }
+        }
+        return weights;
+    }
+
+    /** An interval without a period belongs to the event that curtailed the device last or, before that, selected it first. */
+    private Map<EventExtent, Long> computeIdleWeights(long fromMillis, long toMillis) {
+        return Stream.concat(
+                        periods.reversed().stream()
+                                .filter(period -> period.startMillis < toMillis)
+                                .map(Period::extent),
+                        getSelections().stream())
+                .filter(extent -> extent.findPhase(fromMillis) != Phase.UNMEASURED)
+                .findFirst()
+                .map(extent -> Map.of(extent, toMillis - fromMillis))
+                .orElse(Map.of());
+    }
+}

@@ -1,0 +1,122 @@
+package io.gridshed.core.results;
+
+import static io.gridshed.core.results.DevicePages.forEachSlot;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
+import io.gridshed.core.region.PeriodCohort;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.verification.VerificationParameters;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * What one event's result measures, with the event's periods and selections for the participants of a result. They are
+ * indexed by page, so a feeder's result costs neither the devices nor the cohorts of a regional event beside it.
+ */
+final class EventExtent {
+    /** What an event's result does with an interval, in ascending precedence. Only the window is settled. */
+    enum Phase {
+        UNMEASURED,
+        REBOUND,
+        RAMP,
+        WINDOW
+    }
+
+    private record Selection(long logIndex, RoaringBitmap devices) {}
+
+    private final RegionEvent event;
+    private final EventWindow window;
+    private final RangeSet<Long> pauses;
+    private final long intervalMillis;
+    private final long reboundEndMillis;
+    private final ImmutableListMultimap<Integer, PeriodCohort> cohortsByPage;
+    private final ImmutableListMultimap<Integer, Selection> selectionsByPage;
+
+    EventExtent(RegionEvent event, RoaringBitmap participants, VerificationParameters parameters) {
+        this.event = event;
+        window = EventWindow.computeWindow(event, parameters.intervalSeconds());
+        pauses = EventWindow.findPauses(event);
+        intervalMillis = parameters.intervalSeconds() * 1000L;
+        reboundEndMillis = window.rampOutEndMillis() + parameters.countReboundIntervals() * intervalMillis;
+        cohortsByPage = DevicePages.indexByPage(
+                Streams.stream(event.periods().getCohorts())
+                        .map(cohort ->
+                                new PeriodCohort(cohort.period(), RoaringBitmap.and(cohort.devices(), participants)))
+                        .toList(),
+                PeriodCohort::devices);
+        selectionsByPage = DevicePages.indexByPage(
+                event.changes().stream()
+                        .map(change -> new Selection(
+                                change.logIndex(), RoaringBitmap.and(change.addedDevices(), participants)))
+                        .toList(),
+                Selection::devices);
+    }
+
+    RegionEvent getEvent() {
+        return event;
+    }
+
+    long getReboundEndMillis() {
+        return reboundEndMillis;
+    }
+
+    Phase findPhase(long intervalStartMillis) {
+        if (intervalStartMillis < window.rampInStartMillis()
+                || intervalStartMillis >= reboundEndMillis
+                || (!pauses.isEmpty()
+                        && pauses.encloses(
+                                Range.closedOpen(intervalStartMillis, intervalStartMillis + intervalMillis)))) {
+            return Phase.UNMEASURED;
+        }
+        if (intervalStartMillis >= window.startMillis() && intervalStartMillis < window.endMillis()) {
+            return Phase.WINDOW;
+        }
+        return intervalStartMillis < window.rampOutEndMillis() ? Phase.RAMP : Phase.REBOUND;
+    }
+
+    /** Passes each time at which {@link #findPhase} can change. */
+    void forEachBoundary(LongConsumer action) {
+        LongStream.of(
+                        window.rampInStartMillis(),
+                        window.startMillis(),
+                        window.endMillis(),
+                        window.rampOutEndMillis(),
+                        reboundEndMillis)
+                .forEach(action);
+        for (Range<Long> pause : pauses.asRanges()) {
+            action.accept(pause.lowerEndpoint());
+            action.accept(pause.upperEndpoint());
+        }
+    }
+
+    boolean hasDevicesInPage(int firstIndex) {
+        return selectionsByPage.containsKey(firstIndex);
+    }
+
+    /** Adds the event's selections and periods to the timelines of the participants of one page. */
+    void fillTimelines(int firstIndex, IntFunction<DeviceTimeline> getTimelineOfSlot) {
+        for (Selection selection : selectionsByPage.get(firstIndex)) {
+            forEachSlot(
+                    selection.devices,
+                    firstIndex,
+                    slot -> getTimelineOfSlot.apply(slot).addSelection(selection.logIndex, this));
+        }
+        for (PeriodCohort cohort : cohortsByPage.get(firstIndex)) {
+            forEachSlot(
+                    cohort.devices(),
+                    firstIndex,
+                    slot -> getTimelineOfSlot
+                            .apply(slot)
+                            .addPeriod(new DeviceTimeline.Period(
+                                    this,
+                                    cohort.period().getCommandIndex(),
+                                    cohort.getStartMillis(),
+                                    cohort.getEndMillis(firstIndex + slot))));
+        }
+    }
+}

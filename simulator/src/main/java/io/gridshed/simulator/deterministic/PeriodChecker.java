@@ -1,0 +1,115 @@
+package io.gridshed.simulator.deterministic;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.PeriodCohort;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.simulator.deterministic.runtime.Coverage;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compares the logged curtailment periods and the programs' rests with what the appliances did. It draws no random number. */
+final class PeriodChecker {
+    /** Covers the error of region time. */
+    private static final long CLOCK_TOLERANCE_MILLIS = ControlTiming.MAX_SERVER_SKEW.toMillis();
+
+    private final SimulationContext context;
+    private final SimulatedCluster cluster;
+    private final List<SimulatedHome> homes;
+
+    /** The shortest rest that each device's programs have had since its first command. */
+    private final Map<String, Long> restMillisByDeviceId = new HashMap<>();
+
+    PeriodChecker(SimulationContext context, SimulatedCluster cluster, List<SimulatedHome> homes) {
+        this.context = context;
+        this.cluster = cluster;
+        this.homes = homes;
+    }
+
+    /** Samples the rest of each device in the region that owns it, until the run ends. */
+    void startSampling() {
+        for (RegionStateMachine state : listStates()) {
+            state.findOwnedDevices().stream()
+                    .filter(deviceIndex -> !state.isNeverCommanded(deviceIndex))
+                    .forEach((int deviceIndex) -> restMillisByDeviceId.merge(
+                            state.getRegistry().getDeviceId(deviceIndex),
+                            state.getProgram(state.getRegistry().getProgram(deviceIndex))
+                                    .getMinRestMillis(),
+                            Math::min));
+        }
+        context.queue().scheduleTask(EventQueue.SECOND / 4, this::startSampling);
+    }
+
+    /** Checks the curtailments that no lost log entry can have caused. Call it at the end, when the periods are shortest. */
+    void checkCurtailments() {
+        long completeFromMillis = listStates().stream()
+                .flatMap(state -> state.getLogGaps().stream())
+                .mapToLong(gap -> gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis())
+                .reduce(0, Math::max);
+        for (SimulatedHome home : homes) {
+            String previousEventId = "";
+            long previousEndMillis = 0;
+            for (Map.Entry<Range<Long>, String> curtailment :
+                    home.listCurtailments().entrySet()) {
+                long startMillis = curtailment.getKey().lowerEndpoint() / 1000;
+                long endMillis = curtailment.getKey().upperEndpoint() / 1000;
+                if (startMillis >= completeFromMillis) {
+                    checkContainment(home, curtailment.getValue(), Range.closed(startMillis, endMillis));
+                    if (previousEndMillis != 0 && !curtailment.getValue().equals(previousEventId)) {
+                        checkRest(home, previousEndMillis, startMillis);
+                    }
+                    previousEventId = curtailment.getValue();
+                    previousEndMillis = endMillis;
+                }
+            }
+        }
+    }
+
+    private void checkContainment(SimulatedHome home, String eventId, Range<Long> curtailedMillis) {
+        RangeSet<Long> periods = TreeRangeSet.create();
+        for (RegionStateMachine state : listStates()) {
+            int deviceIndex = state.getRegistry().findDeviceIndex(home.deviceId);
+            RegionEvent event = state.findEvent(eventId).orElse(null);
+            if (event == null || deviceIndex == DeviceIdTable.NOT_FOUND) {
+                continue;
+            }
+            for (PeriodCohort cohort : event.periods().getCohorts()) {
+                if (cohort.devices().contains(deviceIndex)
+                        && cohort.getStartMillis() <= cohort.getEndMillis(deviceIndex)) {
+                    periods.add(Range.closed(
+                            cohort.getStartMillis() - CLOCK_TOLERANCE_MILLIS,
+                            cohort.getEndMillis(deviceIndex) + CLOCK_TOLERANCE_MILLIS));
+                }
+            }
+        }
+        context.observer().countCase(Coverage.CURTAILMENT_COMPARED_WITH_PERIODS);
+        if (!periods.encloses(curtailedMillis)) {
+            context.observer()
+                    .reportViolation(
+                            "Periods: device_id=%s was curtailed for event_id=%s in time_ms=%s, outside periods=%s"
+                                    .formatted(home.deviceId, eventId, curtailedMillis, periods));
+        }
+    }
+
+    private void checkRest(SimulatedHome home, long previousEndMillis, long startMillis) {
+        long restMillis = restMillisByDeviceId.getOrDefault(home.deviceId, 0L);
+        long breakMillis = startMillis - previousEndMillis;
+        context.observer().countCaseIf(restMillis > 0, Coverage.DEVICE_WITH_REST_CHANGED_EVENT);
+        if (breakMillis > 0 && breakMillis + CLOCK_TOLERANCE_MILLIS < restMillis) {
+            context.observer()
+                    .reportViolation(
+                            "Periods: device_id=%s began another event at time_ms=%d after break_ms=%d, below rest_ms=%d"
+                                    .formatted(home.deviceId, startMillis, breakMillis, restMillis));
+        }
+    }
+
+    private List<RegionStateMachine> listStates() {
+        return SimulatedCluster.REGIONS.stream().map(cluster::getCellState).toList();
+    }
+}
