@@ -24,6 +24,7 @@ import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -221,16 +222,31 @@ public final class EventParticipants {
                 shares.handoverSeconds());
     }
 
+    /** Covers the baseline days too, since the store can hold readings that only waited there for their owner. */
     private List<IntervalRange> listUnownedIntervals(int deviceIndex) {
-        if (registry.getOwnershipPeriods(deviceIndex).equals(OwnershipPeriods.ALWAYS_LOCAL)) {
+        OwnershipPeriods periods = registry.getOwnershipPeriods(deviceIndex);
+        if (periods.equals(OwnershipPeriods.ALWAYS_LOCAL)) {
             return List.of();
         }
-        IntervalRange measured = parameters.computeMeasuredRange();
-        return IntStream.range(measured.start(), measured.end())
-                .filter(offset -> !registry.isOwnedAt(
-                        deviceIndex, parameters.computeIntervalStart(offset).toEpochMilli()))
-                .mapToObj(offset -> new IntervalRange(offset, offset + 1))
-                .toList();
+        int endOffset = parameters.listAdjustmentRanges().stream()
+                .mapToInt(IntervalRange::end)
+                .reduce(parameters.computeMeasuredRange().end(), Math::max);
+        long endMillis = parameters.computeIntervalStart(endOffset).toEpochMilli();
+        long fromMillis = parameters
+                .windowStart()
+                .minus(Duration.ofDays(VerificationParameters.MAX_LOOK_BACK_DAYS + 2))
+                .toEpochMilli();
+        List<IntervalRange> ranges = new ArrayList<>();
+        while (fromMillis < endMillis) {
+            long toMillis = Math.min(endMillis, periods.getNextChangeMillis(fromMillis));
+            if (!registry.isOwnedAt(deviceIndex, fromMillis)) {
+                ranges.add(new IntervalRange(
+                        parameters.computeIntervalOffset(Instant.ofEpochMilli(fromMillis)),
+                        parameters.computeIntervalOffset(Instant.ofEpochMilli(toMillis))));
+            }
+            fromMillis = toMillis;
+        }
+        return ranges;
     }
 
     private static String formatCommand(String name, long timeMillis, AssignmentChange change) {

@@ -37,7 +37,7 @@ final class DeviceInputs {
     }
 
     void selectDevice(Participant participant) {
-        readings.selectDevice(participant.deviceIndex());
+        readings.selectDevice(participant);
         flags.clear();
     }
 

@@ -35,6 +35,7 @@ final class PageReadings {
     private int sliceStartIndex;
     private int sliceEndIndex;
     private int deviceIndex;
+    private List<IntervalRange> excludedIntervals = List.of();
 
     PageReadings(ReadingLoader loader, int endDeviceIndex, List<ReferenceDay> days) {
         long intervalCount = days.stream()
@@ -52,8 +53,10 @@ final class PageReadings {
     }
 
     /** Moves to a device with a higher index. */
-    void selectDevice(int index) {
+    void selectDevice(Participant participant) {
+        int index = participant.deviceIndex();
         deviceIndex = index;
+        excludedIntervals = participant.excludedIntervals();
         consultedDays.clear();
         if (index >= sliceEndIndex) {
             sliceStartIndex = index;
@@ -61,6 +64,17 @@ final class PageReadings {
             Arrays.fill(blocks, null);
             Arrays.fill(isLoaded, false);
         }
+    }
+
+    boolean hasExcludedInterval(ReferenceDay day) {
+        for (IntervalRange excluded : excludedIntervals) {
+            if (excluded.countIntervalsWithin(
+                            day.loadedIntervals().start(), day.loadedIntervals().end())
+                    > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Stores the energy or {@link #MISSING} for each position of {@code day}; returns false if all are missing. */

@@ -102,7 +102,7 @@ final class ProfileBuilder {
         long peakEnergy = MISSING;
         for (ReferenceDay day : calendar.peakDays) {
             long[] values = getBuffer(day);
-            if (readings.readPositions(day, values)) {
+            if (readBaselineDay(day, values)) {
                 for (int position = calendar.positions.windowStart();
                         position < calendar.positions.windowEnd();
                         position++) {
@@ -118,7 +118,7 @@ final class ProfileBuilder {
         Positions positions = calendar.positions;
         // A day without any reading would be eligible for an event without any interval.
         if ((positions.windowEnd() == 0 && !calendar.parameters.usesFirstMethodVersion())
-                || !readings.readPositions(day, values)
+                || !readBaselineDay(day, values)
                 || sumValues(values, 0, positions.windowStart()) == MISSING
                 || sumValues(values, positions.measuredCount(), calendar.positionCount) == MISSING) {
             return null;
@@ -128,6 +128,12 @@ final class ProfileBuilder {
             energy = readings.sumWholeDay(day);
         }
         return energy == MISSING ? null : new EligibleDay(day.daysAgo(), energy, values);
+    }
+
+    /** The store may hold readings of an excluded day that only waited there for their owner. */
+    private boolean readBaselineDay(ReferenceDay day, long[] values) {
+        return (calendar.parameters.resolveMethodVersion() < 4 || !readings.hasExcludedInterval(day))
+                && readings.readPositions(day, values);
     }
 
     private Profile averageDays(List<EligibleDay> days, List<Integer> weightsInTenths) {

@@ -8,15 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.OwnershipTable;
 import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
-import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.OutboxBatch;
@@ -32,22 +29,12 @@ import io.gridshed.core.region.proto.SetEpoch;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
-import io.gridshed.region.control.FakeControlPlane;
-import io.gridshed.region.readings.store.SegmentStore;
-import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.LogUnavailableException;
-import io.gridshed.server.node.SystemTimeSource;
-import io.gridshed.server.readings.proto.ForwardedReadings;
-import io.gridshed.server.readings.proto.ForwardingReply;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +51,7 @@ class ReadingForwardingTest {
     @TempDir
     Path directory;
 
-    private final List<SegmentStore> stores = new ArrayList<>();
+    private final List<Cell> cells = new ArrayList<>();
     private final OwnershipTable centerTable = new OwnershipTable();
     private long lastEpoch;
     private Cell north;
@@ -83,7 +70,7 @@ class ReadingForwardingTest {
 
     @AfterEach
     void closeStores() {
-        stores.forEach(SegmentStore::close);
+        cells.forEach(Cell::close);
     }
 
     @Test
@@ -315,24 +302,15 @@ class ReadingForwardingTest {
                                 .addRecords(record.toBuilder().setOwnership(periods.list()))));
     }
 
-    /** The real control and readings state machines of one region, on logs in memory. */
-    private final class Cell extends FakeControlPlane {
-        final String name;
-
-        ReadingsStateMachine readings;
-        InMemoryLog log;
-        ReadingSink localSink;
-        OwnerRoutingSink sink;
-        ReadingFileService files;
-
+    private final class Cell extends InMemoryCell {
         Cell(String name) throws IOException {
-            this.name = name;
+            super(name, directory, GRID, () -> toMillis(INTERVAL_COUNT), OUTBOX_CAPACITY_BYTES);
+            cells.add(this);
             applyEntry(RegionStateMachine.createEntry(toMillis(0)).setInitializeCellId(name));
             applyChange(
                     toMillis(0),
                     RegistryChange.newBuilder()
                             .setSetEpoch(SetEpoch.newBuilder().setCellId(name).setEpoch(++lastEpoch)));
-            startLog(createStateMachine());
         }
 
         void enrollDevice(String deviceId) {
@@ -375,30 +353,12 @@ class ReadingForwardingTest {
             return request;
         }
 
-        void deliverTo(Cell destination) {
-            deliverOutbox(destination.name, destination::receiveReadings);
-        }
-
-        void deliverOutbox(String region, Function<ForwardedReadings, ForwardingReply> call) {
-            new ReadingForwarder(region, call, this, log, readings, sink).deliverOutbox();
-        }
-
-        ForwardingReply receiveReadings(ForwardedReadings request) {
-            return new ForwardedReadingService(this, localSink).storeReadings(request);
-        }
-
         void expireReadings(long timeMillis) {
             log.appendEntry(ReadingsStateMachine.createEntry()
                             .setExpireBeforeMillis(timeMillis)
                             .build()
                             .toByteArray())
                     .join();
-        }
-
-        void restartFromSnapshot() throws IOException {
-            ReadingsStateMachine restored = createStateMachine();
-            log.restoreInto(restored, Files.createDirectory(directory.resolve("snapshot")));
-            startLog(restored);
         }
 
         ReadingBlock readBlock() {
@@ -419,42 +379,6 @@ class ReadingForwardingTest {
                 }
             }
             return values;
-        }
-
-        @Override
-        public long getRegionTimeMillis() {
-            return toMillis(INTERVAL_COUNT);
-        }
-
-        private ReadingsStateMachine createStateMachine() throws IOException {
-            stores.add(new SegmentStore(
-                    directory.resolve("store" + stores.size()), GRID, 1 << 20, Throwable::printStackTrace));
-            return new ReadingsStateMachine(GRID, stores.getLast(), new LastEntryStateMachine(), (_, _) -> false);
-        }
-
-        private void startLog(ReadingsStateMachine stateMachine) {
-            readings = stateMachine;
-            log = new InMemoryLog(readings);
-            var validator = new ReadingValidator(
-                    GRID, ReadingSettings.DEFAULT, _ -> new MeterRange(-24_000, 24_000), this::getRegionTimeMillis);
-            var logSink = new LogReadingSink(
-                    log::appendEntry, validator, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
-            // No timer runs here, so each batch starts its own commit interval.
-            localSink = new ReadingSink() {
-                @Override
-                public CompletableFuture<Void> submitBatch(ReadingBatch batch, Priority priority) {
-                    logSink.startCommitInterval();
-                    return logSink.submitBatch(batch, priority);
-                }
-
-                @Override
-                public long getBacklogCreditBytes() {
-                    return logSink.getBacklogCreditBytes();
-                }
-            };
-            sink = new OwnerRoutingSink(
-                    localSink, state, log::appendEntry, readings.getOutbox()::getSizeBytes, OUTBOX_CAPACITY_BYTES);
-            files = new ReadingFileService(this, validator, logSink, log, readings);
         }
     }
 }
