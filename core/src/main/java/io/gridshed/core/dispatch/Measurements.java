@@ -1,10 +1,10 @@
 package io.gridshed.core.dispatch;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
-import java.util.List;
 import java.util.Optional;
 
 /** Decides whether a measured shed still describes the present. The API and the metrics show no other. */
@@ -17,12 +17,22 @@ public final class Measurements {
 
     /** Returns the newest measurement of {@code event}, unless its shed is unknown or out of date. */
     public static Optional<RoundMeasurement> findCurrent(RegionEvent event, long nowMillis) {
-        List<RoundMeasurement> rebound = event.controllerState().getReboundMeasurementsList();
-        if (event.rounds().isEmpty() || (rebound.isEmpty() && isLastRoundSuperseded(event))) {
+        if (event.rounds().isEmpty()
+                || (event.controllerState().getReboundMeasurementsCount() == 0 && isLastRoundSuperseded(event))) {
             return Optional.empty();
         }
-        return Optional.of(rebound.isEmpty() ? event.rounds().getLast().measurement() : rebound.getLast())
-                .filter(measurement -> measurement.hasShedWatts() && nowMillis < measurement.getExpiryMillis());
+        // A measurement lies in the future after region time was reset.
+        return Optional.of(getNewest(event))
+                .filter(measurement -> measurement.hasShedWatts()
+                        && nowMillis < measurement.getExpiryMillis()
+                        && nowMillis > measurement.getTimeMillis() - MINIMUM_LIFETIME_MILLIS);
+    }
+
+    /** {@code event} must have had a round. */
+    static RoundMeasurement getNewest(RegionEvent event) {
+        return Iterables.getLast(
+                event.controllerState().getReboundMeasurementsList(),
+                event.rounds().getLast().measurement());
     }
 
     static long computeExpiryMillis(long nowMillis, DispatchSettings settings) {

@@ -26,9 +26,9 @@ public final class ReboundMeter {
     }
 
     public static boolean isMeasurementDue(RegionEvent event, long nowMillis, DispatchSettings settings) {
-        return nowMillis - event.controllerState().getTimeMillis()
-                        >= settings.roundInterval().toMillis()
-                && isRebounding(event, nowMillis, settings);
+        return isRebounding(event, nowMillis, settings)
+                && nowMillis - Measurements.getNewest(event).getTimeMillis()
+                        >= settings.roundInterval().toMillis();
     }
 
     /** Returns the entry with the present measurement. It waits for the other nodes. */

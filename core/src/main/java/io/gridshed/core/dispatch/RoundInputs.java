@@ -36,7 +36,8 @@ record RoundInputs(
         }
         int[] counts = pools.strata()
                 .countMembers(Bitmaps.filterBitmap(
-                        pools.selected(), deviceIndex -> getIndex().isRotationDue(deviceIndex, nowMillis)));
+                        RoaringBitmap.and(pools.selected(), pools.strata().getCandidates()),
+                        deviceIndex -> getIndex().isRotationDue(deviceIndex, nowMillis)));
         return IntStream.range(0, counts.length)
                 .mapToDouble(i -> counts[i] * responses.get(i).nominalWatts())
                 .sum();

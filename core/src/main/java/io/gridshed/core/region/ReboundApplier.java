@@ -19,14 +19,14 @@ final class ReboundApplier {
         ControllerState measured = entry.getControllerState();
         if (event.isRunning()
                 || entry.getPreviousRoundNumber() != event.getRoundNumber()
-                || measured.getTimeMillis() <= event.controllerState().getTimeMillis()) {
+                || event.controllerState().getReboundMeasurementsList().stream()
+                        .anyMatch(earlier -> earlier.getTimeMillis() >= measured.getTimeMillis())) {
             return context.createRejection(
                     Rejection.REJECTION_STALE_ROUND,
                     "Cannot apply a rebound measurement of event_id=%s at time_millis=%d: the event runs, or has a newer measurement"
                             .formatted(entry.getEventId(), measured.getTimeMillis()));
         }
         data.events.putEvent(tracked.withControllerState(event.controllerState().toBuilder()
-                .setTimeMillis(measured.getTimeMillis())
                 .clearPlan()
                 .clearTraces()
                 .addAllTraces(measured.getTracesList())

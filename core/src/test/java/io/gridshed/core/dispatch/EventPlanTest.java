@@ -155,6 +155,8 @@ class EventPlanTest {
 
         assertThat(findCurrentWatts(0)).contains(-20 * 500.0);
         assertThat(getEvent().changes()).isEqualTo(cancelled.changes());
+        assertThat(getEvent().controllerState().getTimeMillis())
+                .isEqualTo(cancelled.controllerState().getTimeMillis());
         assertThat(getEvent().rounds()).isEqualTo(cancelled.rounds());
         assertThat(region.state
                         .applyEntry(

@@ -32,6 +32,8 @@ record DispatchMetrics(ControlPlane control, String region, DispatchSettings set
                         "The part of the measured shed that rests on run time",
                         RoundMeasurement::getEstimatedWatts)
                 .register(metrics);
+        defineShedGauge("silent.watts", "The presumed shed of silent devices", RoundMeasurement::getSilentWatts)
+                .register(metrics);
         createGauge(
                         "measurement.age.seconds",
                         "The age of the oldest part of the measured shed; NaN while one is unknown",

@@ -2,12 +2,9 @@ package io.gridshed.simulator.dispatch;
 
 import com.google.common.math.Quantiles;
 import com.google.common.math.Stats;
-import io.gridshed.core.dispatch.proto.CapacityQuote;
-import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,7 +40,6 @@ final class DispatchStudy {
                         LongHold.Disturbance.valueOf(arguments[4].toUpperCase(Locale.ROOT)),
                         Feedback.valueOf(arguments[5].toUpperCase(Locale.ROOT)));
             case "season" -> studySeason(fleet, deviceCount);
-            case "preview" -> studyPreview(fleet, deviceCount);
 
             default -> throw new IllegalArgumentException("Unknown study=" + arguments[0]);
         }
@@ -127,48 +123,6 @@ final class DispatchStudy {
                             .filter(i -> devices.get(i).isOnline && fleet.drawDeviceType(1, i) == type)
                             .boxed()
                             .collect(Collectors.groupingBy(i -> eventCounts[i], TreeMap::new, Collectors.counting())));
-        }
-    }
-
-    /**
-     * Previews and then requests everything on days 1, 2 and 4. Day 3 has an ordinary event, to learn from. Days 5 and 6
-     * request 95% and 105% of the sustained capacity. Days 7 to 12 repeat this under a duration limit of 2 hours.
-     */
-    private static void studyPreview(LoopFleet fleet, int deviceCount) {
-        var loop = new ClosedLoop(fleet, ClosedLoop.FOUR_REGIONS, deviceCount, 1);
-        for (int day = 1; day <= 12; day++) {
-            if (day == 7) {
-                loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(1_200_000));
-            }
-            // No day reuses the seed of the enrollment, so rated power is equally inexact on all of them.
-            loop.startNextDay(day + 1);
-            loop.runUntil(30);
-            EventSpec.Builder spec = loop.createSpec("E" + day, 1, 30, 1830);
-            Collection<CapacityQuote> quotes = loop.quoteCapacity(spec.build()).values();
-            double sustainedWatts = quotes.stream()
-                    .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
-                    .sum();
-            double targetWatts = switch (day % 6) {
-                case 3 -> 80.0 * deviceCount;
-                case 5 -> 0.95 * sustainedWatts;
-                case 0 -> 1.05 * sustainedWatts;
-                default -> 1e5 * deviceCount;
-            };
-            loop.submitEvent(spec.setTargetWatts(Math.round(targetWatts)));
-            loop.runUntil(2040);
-            System.out.printf(
-                    "day %d: target %.1f MW, last 10 minutes %.1f MW",
-                    day, targetWatts / 1e6, loop.getTrueShedWatts(1730, 1830) / 1e6);
-            for (int hour = 0; hour < 3; hour++) {
-                int hourIndex = hour;
-                double previewWatts = quotes.stream()
-                        .mapToDouble(quote -> quote.getHourlyCapacityWatts(hourIndex))
-                        .sum();
-                double deliveredWatts = loop.getTrueShedWatts(30 + 600 * hour, 630 + 600 * hour);
-                System.out.printf(
-                        "; hour %d preview %.1f, delivered %.1f", hour + 1, previewWatts / 1e6, deliveredWatts / 1e6);
-            }
-            System.out.println();
         }
     }
 
