@@ -24,13 +24,15 @@ public final class RegionShares {
     /** A region's planned utilization may exceed the event's by this ratio. */
     private static final double PLAN_TOLERANCE_RATIO = 1.05;
 
+    private static final double MAXIMUM_UNMEASURED_FRACTION = 0.5;
+
     private RegionShares() {}
 
     /**
      * One region's part in a running event.
      *
      * @param capacityWatts {@code RoundMeasurement.capacity_watts} of the region's newest round
-     * @param sustainedWatts {@code EventPlan.expected_capacity_watts} of that round
+     * @param sustainedWatts {@code EventPlan.expected_capacity_watts} of that round, or NaN if that plan is mostly unmeasured
      * @param pausedWatts {@code RoundMeasurement.paused_watts} of that round
      * @param isAdjustable false if the region is cut off, has cancelled locally or has no round yet
      */
@@ -46,7 +48,9 @@ public final class RegionShares {
             return new RegionLoad(
                     shareWatts,
                     peakRatio * measurement.getCapacityWatts(),
-                    plan.getExpectedCapacityWatts(),
+                    plan.getUnmeasuredFraction() > MAXIMUM_UNMEASURED_FRACTION
+                            ? Double.NaN
+                            : plan.getExpectedCapacityWatts(),
                     peakRatio * measurement.getPausedWatts(),
                     isAdjustable);
         }
@@ -128,7 +132,11 @@ public final class RegionShares {
         Map<String, RegionLoad> present = Maps.filterValues(loads, RegionLoad::isAdjustable);
         long targetWatts =
                 present.values().stream().mapToLong(RegionLoad::shareWatts).sum();
-        Map<String, RegionLoad> adjustable = blendCapacities(targetWatts, present);
+        // The releases that a transfer causes cannot be undone at once, so default responses must not cause one.
+        Map<String, RegionLoad> adjustable =
+                present.values().stream().anyMatch(load -> Double.isNaN(load.sustainedWatts()))
+                        ? present
+                        : blendCapacities(targetWatts, present);
         double thresholdWatts = MINIMUM_TRANSFER_FRACTION * targetWatts;
         // If all regions are already past their capacity, moving share between them delivers nothing more.
         boolean hasHeadroom = adjustable.values().stream().anyMatch(load -> load.capacityWatts() > load.shareWatts());

@@ -3,6 +3,9 @@ package io.gridshed.core.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.dispatch.RegionShares.RegionLoad;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.region.proto.EventSpec;
 import java.util.Map;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
@@ -71,6 +74,23 @@ class RegionSharesTest {
                         "south",
                         new RegionLoad(1000, 3500, 0, 0, true))))
                 .contains(new TreeMap<>(Map.of("north", 250L, "south", 1750L)));
+    }
+
+    @Test
+    void movesNoShareForAnUnmeasuredPlan() {
+        EventSpec spec = EventSpec.newBuilder().setTargetWatts(1000).build();
+        RoundMeasurement measurement =
+                RoundMeasurement.newBuilder().setCapacityWatts(5000).build();
+        EventPlan.Builder plan = EventPlan.newBuilder().setExpectedCapacityWatts(600);
+        var south = new RegionLoad(1000, 5000, 3000, 0, true);
+
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north", RegionLoad.fromRound(1000, spec, measurement, plan.build(), true), "south", south)))
+                .isPresent();
+        plan.setUnmeasuredFraction(0.9);
+        assertThat(RegionShares.rebalanceShares(Map.of(
+                        "north", RegionLoad.fromRound(1000, spec, measurement, plan.build(), true), "south", south)))
+                .isEmpty();
     }
 
     @Test

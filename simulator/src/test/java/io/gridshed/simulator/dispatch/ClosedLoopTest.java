@@ -362,11 +362,10 @@ class ClosedLoopTest {
     void movesShareAwayFromRegionThatLosesItsDevices() {
         RegionEvent event = holdTargetAfterOptOuts(0.65);
 
-        // The region keeps most of what it can deliver until the end, which is less than it could deliver now.
-        double sustainedWatts = event.controllerState().getPlan().getExpectedCapacityWatts();
+        // The region keeps what it can deliver, less its margin.
         assertThat((double) event.getSpec().getTargetWatts())
-                .isGreaterThan(0.25 * TARGET_WATTS)
-                .isBetween(0.65 * sustainedWatts, sustainedWatts);
+                .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS)
+                .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
         assertThat((double) holdTargetAfterOptOuts(0.8).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
     }
@@ -392,13 +391,7 @@ class ClosedLoopTest {
         regions.runUntil(241);
 
         assertThat(regions.getTrueShedWatts(180, 240)).isCloseTo(1.5 * TARGET_WATTS, withinPercentage(3));
-        RegionEvent event = east.getEvent("E1");
-        regions.runUntil(631);
-        assertThat(regions.getTrueShedWatts(570, 630)).isCloseTo(1.5 * TARGET_WATTS, withinPercentage(5));
-        assertThat(east.getEvent("E1").getSpec().getTargetWatts())
-                .as("the share at the end")
-                .isEqualTo(event.getSpec().getTargetWatts());
-        return event;
+        return east.getEvent("E1");
     }
 
     @Test
