@@ -25,20 +25,19 @@ final class CenterMessageApplier {
                 ? entry.getEventSpec().getFence()
                 : entry.getRegistryChange().getFence();
         if (!fence.equals(Fence.getDefaultInstance())) {
-            if (!fence.getCellId().equals(data.header.getCellId())) {
+            if (!fence.getCellId().equals(data.getHeader().getCellId())) {
                 return context.createRejection(
                         Rejection.REJECTION_WRONG_CELL,
                         "The message is for cell_id=%s, but this is cell_id=%s"
-                                .formatted(fence.getCellId(), data.header.getCellId()));
+                                .formatted(fence.getCellId(), data.getHeader().getCellId()));
             }
-            if (fence.getEpoch() < data.header.getFenceEpoch()) {
+            if (fence.getEpoch() < data.getHeader().getFenceEpoch()) {
                 return context.createRejection(
                         Rejection.REJECTION_STALE_EPOCH,
                         "The message is for epoch=%d, but the cell has accepted epoch=%d"
-                                .formatted(fence.getEpoch(), data.header.getFenceEpoch()));
+                                .formatted(fence.getEpoch(), data.getHeader().getFenceEpoch()));
             }
-            data.header =
-                    data.header.toBuilder().setFenceEpoch(fence.getEpoch()).build();
+            data.headerStore.raiseFenceEpoch(fence.getEpoch());
         }
         if (entry.hasRegistryChange()) {
             return new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
@@ -49,7 +48,7 @@ final class CenterMessageApplier {
 
     private void applyEvent(EventSpec spec) {
         var lifecycle = new EventLifecycle(data, context);
-        if (!spec.getIsCancelled() && data.header.containsClosedEvents(spec.getEventId())) {
+        if (!spec.getIsCancelled() && data.getHeader().containsClosedEvents(spec.getEventId())) {
             // An amend that was still undelivered when the previous cell cancelled the event.
             lifecycle.cancelEvent(
                     spec.toBuilder().setIsCancelled(true).clearRevision().build(), true);

@@ -149,7 +149,7 @@ final class Eligibility {
 
     /** Returns whether a season starts between the log's time and that of a forecast. It never does for an entry. */
     private boolean isNewSeason(Program program) {
-        return program.getSeasonStartMillis() > data.header.getLoggedTimeMillis()
+        return program.getSeasonStartMillis() > data.getHeader().getLoggedTimeMillis()
                 && program.getSeasonStartMillis() <= timeMillis;
     }
 

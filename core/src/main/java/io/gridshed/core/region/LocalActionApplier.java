@@ -32,7 +32,7 @@ final class LocalActionApplier {
      */
     ControlResult applyAction(LocalAction action) {
         Optional<LocalAuditRecord> earlier = data.auditLog.findRecord(action.getRequestId());
-        if (earlier.isEmpty() && data.revokedTokenIds.contains(action.getTokenId())) {
+        if (earlier.isEmpty() && data.revokedTokens.isRevoked(action.getTokenId())) {
             return context.createRejection(
                     Rejection.REJECTION_TOKEN_REVOKED, "token_id=" + action.getTokenId() + " is revoked");
         }

@@ -138,7 +138,7 @@ final class OwnershipApplier {
                 .map(Ownership::toBuilder)
                 .orElseGet(() -> Ownership.newBuilder().setDeviceIndex(deviceIndex))
                 .setDestinationRegion(destination)
-                .setRemovalEpoch(destination.isEmpty() ? data.header.getFenceEpoch() : 0)
+                .setRemovalEpoch(destination.isEmpty() ? data.getHeader().getFenceEpoch() : 0)
                 .build());
         return deviceIndex;
     }
@@ -159,7 +159,7 @@ final class OwnershipApplier {
             if (data.registry.isOwned(deviceIndex)) {
                 // A restored cell renumbers a device when the center sends its record.
                 if (data.shadows.getShadow(deviceIndex).getEpoch() < adoption.getEpoch()
-                        && !data.header.getIsRestored()) {
+                        && !data.getHeader().getIsRestored()) {
                     renumbered.add(deviceIndex);
                     data.devices.getOwnershipTable().putCopy(deviceIndex, new OwnershipPeriods(record.getOwnership()));
                 }

@@ -2,7 +2,6 @@ package io.gridshed.core.region;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Streams;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
@@ -12,13 +11,11 @@ import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.SnapshotPart;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Everything that a snapshot holds. A restore builds a new instance, so that readers switch to it at once. */
+/** Everything that a snapshot holds, as one store per table. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
 
     final DeviceTable devices = new DeviceTable();
@@ -33,11 +30,12 @@ final class RegionData {
     final LocalAuditLog auditLog = new LocalAuditLog();
     final RecoveryRecordStore recoveryRecords = new RecoveryRecordStore();
     final FragmentAssembler fragments = new FragmentAssembler();
-    final Set<String> revokedTokenIds = ConcurrentHashMap.newKeySet();
+    final RevokedTokenStore revokedTokens = new RevokedTokenStore();
+    final HeaderStore headerStore = new HeaderStore();
 
-    volatile RegionHeader header = RegionHeader.newBuilder()
-            .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
-            .build();
+    RegionHeader getHeader() {
+        return headerStore.getHeader();
+    }
 
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {
@@ -55,7 +53,7 @@ final class RegionData {
 
     Stream<SnapshotPart> captureParts() {
         return Streams.concat(
-                Stream.of(SnapshotPart.newBuilder().setHeader(header).build()),
+                Stream.of(SnapshotPart.newBuilder().setHeader(getHeader()).build()),
                 devices.captureParts(),
                 shadows.captureParts(devices.getPublishedCount()),
                 programs.captureParts(),
@@ -66,9 +64,7 @@ final class RegionData {
                 auditLog.captureParts(),
                 recoveryRecords.captureParts(),
                 fragments.captureParts(),
-                ImmutableSortedSet.copyOf(revokedTokenIds).stream()
-                        .map(id ->
-                                SnapshotPart.newBuilder().setRevokedTokenId(id).build()),
+                revokedTokens.captureParts(),
                 Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
     }
 
@@ -76,8 +72,7 @@ final class RegionData {
     static RegionData restoreParts(Iterator<SnapshotPart> parts) {
         var data = new RegionData();
         checkArgument(parts.hasNext(), "The snapshot is empty");
-        data.header = parts.next().getHeader();
-        RegionStateMachine.FORMAT.checkVersion(data.header.getFormatVersion());
+        data.headerStore.restoreHeader(parts.next().getHeader());
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {
@@ -103,7 +98,7 @@ final class RegionData {
             case EVENT -> events.putEvent(EventCodec.decodeEvent(part.getEvent()));
             case CANDIDATE_TABLE -> candidates.restoreTable(part.getCandidateTable());
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
-            case REVOKED_TOKEN_ID -> revokedTokenIds.add(part.getRevokedTokenId());
+            case REVOKED_TOKEN_ID -> revokedTokens.revokeToken(part.getRevokedTokenId());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());

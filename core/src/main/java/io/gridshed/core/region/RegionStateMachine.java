@@ -77,7 +77,7 @@ public final class RegionStateMachine implements RegionState {
         data.periods.recordIssuedStates(logIndex, getLoggedTimeMillis());
         data.restrictions.refreshIndexes();
         ImmutableList<RegionEvent> changedEvents = data.events.publishEvents();
-        data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
+        data.headerStore.setAppliedIndex(logIndex);
         notifyListeners(data.shadows.drainChangedDevices(), changedEvents);
         return result;
     }
@@ -125,15 +125,13 @@ public final class RegionStateMachine implements RegionState {
     }
 
     private void detachWithGap(long logIndex, long gapStartMillis, List<String> eventIds) {
-        data.header = data.header.toBuilder()
-                .addLogGaps(LogGap.newBuilder()
-                        .setPrecedingLogIndex(logIndex - 1)
-                        .setStartMillis(gapStartMillis)
-                        .setDeviceCount(registry.getDeviceCount()))
-                .build();
+        data.headerStore.addLogGap(LogGap.newBuilder()
+                .setPrecedingLogIndex(logIndex - 1)
+                .setStartMillis(gapStartMillis)
+                .setDeviceCount(registry.getDeviceCount()));
         LocalAction cancel =
                 createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup", eventIds);
-        clearCellIdentity();
+        data.headerStore.clearIdentity();
         if (!data.events.getUnfinishedEvents().isEmpty() || !eventIds.isEmpty()) {
             ControlResult result = applyEntry(
                     logIndex,
@@ -154,10 +152,8 @@ public final class RegionStateMachine implements RegionState {
         localActions.reinstateRestrictions(entry.getTimeMillis());
         data.periods.recordIssuedStates(context.logIndex(), context.timeMillis());
         data.periods.clampPeriods(context.logIndex(), entry.getTimeMillis());
-        clearCellIdentity();
-        data.header = data.header.toBuilder()
-                .setLoggedTimeMillis(entry.getTimeMillis())
-                .build();
+        data.headerStore.clearIdentity();
+        data.headerStore.resetTime(entry.getTimeMillis());
         return result;
     }
 
@@ -167,17 +163,6 @@ public final class RegionStateMachine implements RegionState {
                 .setPrincipal(principal)
                 .setReason(reason)
                 .setCancel(LocalCancel.newBuilder().setIsForAllEvents(true).addAllEventIds(eventIds))
-                .build();
-    }
-
-    private void clearCellIdentity() {
-        data.header = data.header.toBuilder()
-                .clearCellId()
-                .clearEpoch()
-                .clearLastCenterSequence()
-                .clearFenceEpoch()
-                .setIsRebuilding(true)
-                .setIsRestored(true)
                 .build();
     }
 
@@ -208,28 +193,28 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public long getAppliedIndex() {
-        return data.header.getAppliedIndex();
+        return data.getHeader().getAppliedIndex();
     }
 
     @Override
     public long getLoggedTimeMillis() {
-        return data.header.getLoggedTimeMillis();
+        return data.getHeader().getLoggedTimeMillis();
     }
 
     @Override
     public long getEpoch() {
-        return data.header.getEpoch();
+        return data.getHeader().getEpoch();
     }
 
     @Override
     public boolean isDispatchEnabled() {
-        RegionHeader header = data.header;
+        RegionHeader header = data.getHeader();
         return header.getEpoch() > 0 && !header.getIsRebuilding();
     }
 
     @Override
     public Duration getSendWindow() {
-        return data.header.getIsSendWindowLong() ? ControlTiming.LONG_SEND_WINDOW : ControlTiming.SEND_WINDOW;
+        return data.getHeader().getIsSendWindowLong() ? ControlTiming.LONG_SEND_WINDOW : ControlTiming.SEND_WINDOW;
     }
 
     @Override
@@ -290,17 +275,17 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public int getListedResultVersion(String eventId) {
-        return data.header.getListedResultVersionsOrDefault(eventId, 0);
+        return data.getHeader().getListedResultVersionsOrDefault(eventId, 0);
     }
 
     @Override
     public EarlierResults getEarlierResults() {
-        return data.header.getEarlierResults();
+        return data.getHeader().getEarlierResults();
     }
 
     @Override
     public List<LogGap> getLogGaps() {
-        return data.header.getLogGapsList();
+        return data.getHeader().getLogGapsList();
     }
 
     @Override
@@ -336,11 +321,11 @@ public final class RegionStateMachine implements RegionState {
     }
 
     public RegionHeader getHeader() {
-        return data.header;
+        return data.getHeader();
     }
 
     public boolean isTokenRevoked(String tokenId) {
-        return data.revokedTokenIds.contains(tokenId);
+        return data.revokedTokens.isRevoked(tokenId);
     }
 
     /** Returns a new bitmap. */
@@ -439,18 +424,12 @@ public final class RegionStateMachine implements RegionState {
         } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
             return context.createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()));
         }
-        data.header = data.header.toBuilder()
-                .setLoggedTimeMillis(context.timeMillis())
-                .build();
+        data.headerStore.raiseTime(context.timeMillis());
         data.fragments.discardTimedOutEntries(context.timeMillis());
         ControlResult success = context.createResult().build();
         return switch (entry.getEntryCase()) {
             case INITIALIZE_CELL_ID -> {
-                if (data.header.getCellId().isEmpty()) {
-                    data.header = data.header.toBuilder()
-                            .setCellId(entry.getInitializeCellId())
-                            .build();
-                }
+                data.headerStore.initializeCellId(entry.getInitializeCellId());
                 yield success;
             }
             case REGISTRY_CHANGE, EVENT_SPEC -> new CenterMessageApplier(data, context).applyMessage(entry);
@@ -473,7 +452,7 @@ public final class RegionStateMachine implements RegionState {
             case LOCAL_OPT_OUTS -> new RestrictionApplier(data, context).applyLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> new LocalActionApplier(data, context).applyAction(entry.getLocalAction());
             case IS_SEND_WINDOW_LONG -> {
-                setSendWindow(entry.getIsSendWindowLong(), logIndex);
+                data.headerStore.setSendWindow(entry.getIsSendWindowLong(), logIndex);
                 yield success;
             }
             case CLOSE_OWNERSHIP -> new OwnershipApplier(data, context).closePeriods(entry.getCloseOwnership());
@@ -481,14 +460,6 @@ public final class RegionStateMachine implements RegionState {
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");
         };
-    }
-
-    private void setSendWindow(boolean isLong, long logIndex) {
-        RegionHeader.Builder header = data.header.toBuilder();
-        if (header.getIsSendWindowLong() && !isLong) {
-            header.setShortSendWindowLogIndex(logIndex);
-        }
-        data.header = header.setIsSendWindowLong(isLong).build();
     }
 
     private void advanceTime(EntryContext context, AdvanceTimeEntry advance) {

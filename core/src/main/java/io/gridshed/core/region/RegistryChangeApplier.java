@@ -4,10 +4,7 @@ import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.LogGap;
-import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
@@ -28,7 +25,7 @@ final class RegistryChangeApplier {
     }
 
     ControlResult applyChange(RegistryChange change) {
-        if (change.getPreviousSequence() > data.header.getLastCenterSequence()) {
+        if (change.getPreviousSequence() > data.getHeader().getLastCenterSequence()) {
             return context.createRejection(
                     Rejection.REJECTION_OUT_OF_ORDER,
                     "previous_sequence=" + change.getPreviousSequence() + " is not applied");
@@ -42,8 +39,9 @@ final class RegistryChangeApplier {
     private ControlResult applyBatch(RegistryBatch batch) {
         for (RegistryChange change : batch.getChangesList()) {
             // An earlier change may have raised the epoch.
-            ControlResult part =
-                    new RegistryChangeApplier(data, context.withEpoch(data.header.getEpoch())).applyOnce(change);
+            ControlResult part = new RegistryChangeApplier(
+                            data, context.withEpoch(data.getHeader().getEpoch()))
+                    .applyOnce(change);
             if (part.getRejection() != Rejection.REJECTION_NONE) {
                 return part;
             }
@@ -52,20 +50,18 @@ final class RegistryChangeApplier {
     }
 
     private ControlResult applyOnce(RegistryChange change) {
-        if (change.getCenterSequence() <= data.header.getLastCenterSequence()) {
+        if (change.getCenterSequence() <= data.getHeader().getLastCenterSequence()) {
             return context.createResult().build();
         }
         if (context.epoch() == 0 && !change.hasSetEpoch()) {
             return context.createRejection(
-                    Rejection.REJECTION_NO_EPOCH, "cell_id=" + data.header.getCellId() + " has no epoch");
+                    Rejection.REJECTION_NO_EPOCH, "cell_id=" + data.getHeader().getCellId() + " has no epoch");
         }
         ControlResult result = applyNewChange(change);
         if (result.getRejection() == Rejection.REJECTION_NONE
                 && !change.hasAdoptionPart()
                 && !change.hasEarlyCopies()) {
-            data.header = data.header.toBuilder()
-                    .setLastCenterSequence(change.getCenterSequence())
-                    .build();
+            data.headerStore.raiseCenterSequence(change.getCenterSequence());
         }
         return result;
     }
@@ -80,7 +76,7 @@ final class RegistryChangeApplier {
                 List<DeviceRecord> devices = RegionInputs.listEnrolledDevices(change);
                 new RestrictionApplier(data, context).resetLocalOptOuts(devices);
                 result.mergeFrom(
-                        data.header.getIsRestored()
+                        data.getHeader().getIsRestored()
                                 ? new RestoreApplier(data, context).confirmDevices(devices)
                                 : new EnrollmentApplier(data, context).enrollDevices(devices));
             }
@@ -106,11 +102,11 @@ final class RegistryChangeApplier {
                 data.restrictions.narrowRestriction(
                         change.getNarrowRestriction(),
                         data.findOwnedDevices(change.getNarrowRestriction().getDeviceIdsList(), _ -> {}));
-            case REVOKE_TOKENS ->
-                data.revokedTokenIds.addAll(change.getRevokeTokens().getTokenIdsList());
+            case REVOKE_TOKENS -> change.getRevokeTokens().getTokenIdsList().forEach(data.revokedTokens::revokeToken);
             case EARLY_COPIES ->
                 change.getEarlyCopies().getChangesList().stream()
-                        .filter(copy -> copy.getCenterSequence() > data.header.getLastCenterSequence())
+                        .filter(copy ->
+                                copy.getCenterSequence() > data.getHeader().getLastCenterSequence())
                         .forEach(this::applyNewChange);
             case BATCH, CHANGE_NOT_SET ->
                 throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
@@ -120,23 +116,24 @@ final class RegistryChangeApplier {
 
     /** A restored cell has the backup's record until the center sends the device, and then every restriction again. */
     private boolean isRecordCurrent(int deviceIndex) {
-        return !data.header.getIsRestored() || !new RestoreApplier(data, context).isUnconfirmed(deviceIndex);
+        return !data.getHeader().getIsRestored() || !new RestoreApplier(data, context).isUnconfirmed(deviceIndex);
     }
 
     private ControlResult setEpoch(SetEpoch request) {
-        if (!request.getCellId().equals(data.header.getCellId())) {
+        if (!request.getCellId().equals(data.getHeader().getCellId())) {
             return context.createRejection(
                     Rejection.REJECTION_WRONG_CELL,
-                    "cell_id=" + request.getCellId() + " differs from this cell_id=" + data.header.getCellId());
+                    "cell_id=" + request.getCellId() + " differs from this cell_id="
+                            + data.getHeader().getCellId());
         }
         if (request.getEpoch() <= context.epoch()) {
             return createStaleEpochRejection(request.getEpoch(), context.epoch());
         }
-        data.header = data.header.toBuilder()
-                .setEpoch(request.getEpoch())
-                .setIsRebuilding(request.getIsRebuild() || data.header.getIsRebuilding())
-                .build();
-        if (request.getIsRebuild() && !data.header.getIsRestored()) {
+        if (request.getIsRebuild()) {
+            data.headerStore.startRebuild();
+        }
+        data.headerStore.raiseEpoch(request.getEpoch());
+        if (request.getIsRebuild() && !data.getHeader().getIsRestored()) {
             // The devices may hold commands from entries that this log has lost. The new epoch supersedes them all.
             EntryContext rebuild = context.withEpoch(request.getEpoch());
             RoaringBitmap idle = data.devices.findOwnedDevices(_ -> true);
@@ -148,33 +145,14 @@ final class RegistryChangeApplier {
     }
 
     private void finishRebuild(FinishRebuild request) {
-        if (data.header.getIsRestored()) {
+        if (data.getHeader().getIsRestored()) {
             new RestoreApplier(data, context).releaseUnconfirmedDevices();
         }
         if (request.hasEarlierResults()) {
-            recordEarlierResults(request.getEarlierResults());
+            data.headerStore.closeLogGaps(request.getEarlierResults(), context.timeMillis());
             new RestoreApplier(data, context).recordLostEvents(request);
         }
-        data.header = data.header.toBuilder()
-                .clearIsRebuilding()
-                .clearIsRestored()
-                .putAllPastEvents(request.getPastEventsMap())
-                .putAllClosedEvents(request.getClosedEventsMap())
-                .putAllListedResultVersions(request.getListedResultVersionsMap())
-                .build();
-    }
-
-    private void recordEarlierResults(EarlierResults results) {
-        RegionHeader.Builder header = data.header.toBuilder().mergeEarlierResults(results);
-        if (!header.getIsRestored()) {
-            header.addLogGaps(LogGap.getDefaultInstance());
-        }
-        for (LogGap.Builder gap : header.getLogGapsBuilderList()) {
-            if (gap.getEndMillis() == 0) {
-                gap.setEndMillis(context.timeMillis());
-            }
-        }
-        data.header = header.build();
+        data.headerStore.finishRebuild(request);
     }
 
     private ControlResult adoptDevices(AdoptDevices adoption) {
@@ -184,7 +162,7 @@ final class RegistryChangeApplier {
             }
         }
         long epoch = Math.max(context.epoch(), adoption.getEpoch());
-        data.header = data.header.toBuilder().setEpoch(epoch).build();
+        data.headerStore.raiseEpoch(epoch);
         return new OwnershipApplier(data, context.withEpoch(epoch)).adoptDevices(adoption);
     }
 

@@ -66,7 +66,7 @@ final class RestoreApplier {
 
     /** Releases each device that has left from the lost cell's commands, and records where it is. */
     void restoreDepartures(RestoreDepartures change) {
-        if (data.header.getIsRestored()) {
+        if (data.getHeader().getIsRestored()) {
             releaseDevices(data.findOwnedDevices(
                     Lists.transform(
                             change.getDeparturesList(),

@@ -122,7 +122,7 @@ final class RoundApplier {
         if (context.epoch() == 0) {
             return createRejection(Rejection.REJECTION_NO_EPOCH, "the region has no epoch");
         }
-        if (data.header.getIsRebuilding()) {
+        if (data.getHeader().getIsRebuilding()) {
             return createRejection(Rejection.REJECTION_REBUILDING, "the cell is being rebuilt");
         }
         if (!event.isRunning() || context.timeMillis() >= spec.getEndMillis()) {

@@ -156,6 +156,24 @@ class EventStepsTest {
         assertThat(window.endMillis()).isEqualTo(toMillis(expectedEndMinute));
     }
 
+    @Test
+    void appliesTheProgramLimitsToEachOccurrence() {
+        region.applyChange(change -> change.getPutProgramBuilder()
+                .setName("standard")
+                .setMaxEventDurationMillis(8 * MINUTE_MILLIS)
+                .setMinRestMillis(15 * MINUTE_MILLIS));
+        startEvent(100, 0, 100);
+        region.releaseDevices("E1", 0);
+        region.confirmStates(0);
+        confirmAtMinute(16, 100, 0, 100);
+        advanceToMinute(20);
+        region.addDevices("E1", 0, 1);
+
+        assertThat(region.getCurtailedDevices()).containsExactly(0);
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(toMillis(28));
+        assertThat(region.state.getRegistry().getSeasonEventCount(0)).isEqualTo(2);
+    }
+
     private void startEvent(long... watts) {
         region.deliverEvent(createSpec(1, watts));
         region.addDevices("E1", 0, 1);

@@ -52,7 +52,12 @@ final class RandomEntries {
     ControlEntry drawEntry() {
         region.nowMillis += random.nextInt(40_000);
         ControlEntry.Builder entry = RegionStateMachine.createEntry(region.nowMillis - random.nextInt(1000));
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
+            case 12 ->
+                entry.getConfirmationsBuilder()
+                        .setDevices(Bitmaps.encodeBitmap(
+                                Bitmaps.filterBitmap(region.state.findUnconfirmedDevices(), _ -> random.nextBoolean())))
+                        .setObservedLogIndex(region.state.getAppliedIndex() - random.nextInt(3));
             case 0, 1 -> entry.setEventSpec(drawSpec());
             case 2, 3 ->
                 entry.setAdvanceTime(AdvanceTimeEntry.newBuilder().setIsElapsedTimeInDoubt(random.nextInt(30) == 0));

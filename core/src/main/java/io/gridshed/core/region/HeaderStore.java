@@ -1,0 +1,114 @@
+package io.gridshed.core.region;
+
+import io.gridshed.core.region.proto.EarlierResults;
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.region.proto.LogGap;
+import io.gridshed.core.region.proto.RegionHeader;
+
+/**
+ * A cell's identity and its position in the log, in time and among the center's changes. The apply thread writes; any thread reads.
+ *
+ * <p>A cell has one identifier, under which its epochs and the center's sequence only rise. Only {@link #resetTime} lowers the logged time.
+ */
+final class HeaderStore {
+    private volatile RegionHeader header = RegionHeader.newBuilder()
+            .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
+            .build();
+
+    RegionHeader getHeader() {
+        return header;
+    }
+
+    void restoreHeader(RegionHeader stored) {
+        RegionStateMachine.FORMAT.checkVersion(stored.getFormatVersion());
+        header = stored;
+    }
+
+    void setAppliedIndex(long logIndex) {
+        header = header.toBuilder().setAppliedIndex(logIndex).build();
+    }
+
+    void raiseTime(long timeMillis) {
+        resetTime(Math.max(timeMillis, header.getLoggedTimeMillis()));
+    }
+
+    void resetTime(long timeMillis) {
+        header = header.toBuilder().setLoggedTimeMillis(timeMillis).build();
+    }
+
+    /** Has no effect on a cell that has an identifier. */
+    void initializeCellId(String cellId) {
+        if (header.getCellId().isEmpty()) {
+            header = header.toBuilder().setCellId(cellId).build();
+        }
+    }
+
+    void raiseEpoch(long epoch) {
+        header = header.toBuilder().setEpoch(Math.max(epoch, header.getEpoch())).build();
+    }
+
+    void raiseFenceEpoch(long epoch) {
+        header = header.toBuilder()
+                .setFenceEpoch(Math.max(epoch, header.getFenceEpoch()))
+                .build();
+    }
+
+    void raiseCenterSequence(long sequence) {
+        header = header.toBuilder()
+                .setLastCenterSequence(Math.max(sequence, header.getLastCenterSequence()))
+                .build();
+    }
+
+    void setSendWindow(boolean isLong, long logIndex) {
+        RegionHeader.Builder changed = header.toBuilder().setIsSendWindowLong(isLong);
+        if (header.getIsSendWindowLong() && !isLong) {
+            changed.setShortSendWindowLogIndex(logIndex);
+        }
+        header = changed.build();
+    }
+
+    /** Makes the state that of a new cell, which dispatches nothing until it has been rebuilt. */
+    void clearIdentity() {
+        header = header.toBuilder()
+                .clearCellId()
+                .clearEpoch()
+                .clearLastCenterSequence()
+                .clearFenceEpoch()
+                .setIsRebuilding(true)
+                .setIsRestored(true)
+                .build();
+    }
+
+    /** The gap ends at {@link #closeLogGaps}. */
+    void addLogGap(LogGap.Builder gap) {
+        header = header.toBuilder().addLogGaps(gap).build();
+    }
+
+    void startRebuild() {
+        header = header.toBuilder().setIsRebuilding(true).build();
+    }
+
+    void finishRebuild(FinishRebuild request) {
+        header = header.toBuilder()
+                .clearIsRebuilding()
+                .clearIsRestored()
+                .putAllPastEvents(request.getPastEventsMap())
+                .putAllClosedEvents(request.getClosedEventsMap())
+                .putAllListedResultVersions(request.getListedResultVersionsMap())
+                .build();
+    }
+
+    /** Ends the open gaps at {@code timeMillis}. A cell that started empty has lost the whole log. */
+    void closeLogGaps(EarlierResults results, long timeMillis) {
+        RegionHeader.Builder changed = header.toBuilder().mergeEarlierResults(results);
+        if (!header.getIsRestored()) {
+            changed.addLogGaps(LogGap.getDefaultInstance());
+        }
+        for (LogGap.Builder gap : changed.getLogGapsBuilderList()) {
+            if (gap.getEndMillis() == 0) {
+                gap.setEndMillis(timeMillis);
+            }
+        }
+        header = changed.build();
+    }
+}
