@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +136,11 @@ final class EventMonitor implements AutoCloseable {
         if (measuredMw != null && status.unmeasuredRegions().isEmpty()) {
             history.appendRecord(
                     HistoryFile.EVENT_STATUS,
-                    new EventStatusRecord(ReferenceClock.getMicros() - status.ageMs() * 1000, eventId, measuredMw));
+                    new EventStatusRecord(
+                            ReferenceClock.getMicros() - status.ageMs() * 1000,
+                            eventId,
+                            measuredMw,
+                            computeMarginMw(status.regions())));
         }
         int roundCount = status.regions().stream()
                 .map(RegionEventStatus::rounds)
@@ -160,5 +165,18 @@ final class EventMonitor implements AutoCloseable {
 
     private Optional<EventStatus> findStatus(String eventId, Duration maxAge) {
         return client.findEventStatus("event", eventId, maxAge);
+    }
+
+    /** The regions' sampling errors are independent, whereas their unobserved shed adds up. */
+    private static double computeMarginMw(List<RegionEventStatus> regions) {
+        double samplingMw = 0;
+        double unobservedMw = 0;
+        for (RegionEventStatus region : regions) {
+            double regionUnobservedMw = Objects.requireNonNullElse(region.unobservedMw(), 0.0);
+            samplingMw =
+                    Math.hypot(samplingMw, Objects.requireNonNullElse(region.marginMw(), 0.0) - regionUnobservedMw);
+            unobservedMw += regionUnobservedMw;
+        }
+        return samplingMw + unobservedMw;
     }
 }

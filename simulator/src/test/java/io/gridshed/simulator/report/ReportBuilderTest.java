@@ -144,8 +144,10 @@ class ReportBuilderTest {
         history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "north", START_SECONDS, wattHours, Map.of()));
         history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E1", "south", START_SECONDS, wattHours, Map.of()));
         history.appendRecord(HistoryFile.TRUTH, new TruthRecord("E2", "south", START_SECONDS, wattHours, Map.of()));
-        history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(70), "E1", 3));
-        history.appendRecord(HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(110), "E1", 4));
+        history.appendRecord(
+                HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(70), "E1", 3, /* marginMegawatts= */ null));
+        history.appendRecord(
+                HistoryFile.EVENT_STATUS, new EventStatusRecord(toMicros(110), "E1", 4, /* marginMegawatts= */ null));
         history.appendRecord(
                 HistoryFile.RESULTS,
                 new ResultRecord(toMicros(300), toMicros(307), "E1", null, 1, "h", null, 175, NullNode.instance));
