@@ -1,0 +1,77 @@
+# Reaching a device that loses both of its nodes
+
+**Problem.** With two of five voters lost, a dispatch took 72 s (p95) and a cancel 24 s. A tenth of the devices had both sessions on those nodes.
+A home router passes nothing from a third node, so only the device can repair that, and an idle one expected a reply every 100 s.
+The ranking ignored data centers, so the loss of one did the same to a fifteenth of the devices of six voters.
+
+**Invariants.**
+
+1. Once a device has settled, its primary and standby are live and in different zones, and both receive its observations.
+2. A device that hears from no node starts a failover within one keepalive interval.
+3. Its repetitions stay within its token bucket, which one outage refills at most once.
+
+**Roofline.** Noticing a loss within 25 s takes one exchange per 25 s: 4.8 datagrams a minute, or 5.2 with 5% loss each way.
+
+## Zones: the node list selects the sessions
+
+| Option | Verdict |
+|---|---|
+| Zones in the node list, and a ranking that uses them | Not built. It needs new firmware, and earlier firmware rejects such an address. |
+| Every device gets its best node and the other zones | Not built. Every boot would cost a list and, on earlier firmware, further syncs. |
+| **Only a device whose first two ranks are unsuitable gets that list** | Chosen: a fifth of the devices of six voters. It needs no protocol change, and a node holds one list per peer. |
+
+The same rule omits a node that has sent no digest for 30 s. Only the primary sends a list. Earlier firmware syncs with both nodes
+after each new list, so two nodes that disagree would have made it loop at the round-trip time. We saw that by reading, not in a run.
+
+We first meant to move the other zone's node to rank 1 on the servers. A device's order would then depend on nodes outside a query's set,
+and nodes whose configurations differ during a rolling restart could count a device twice. So ranks stay as they were, and such a device has a third
+replica. That costs 10% more observations and 20% more digest rows with six voters (computed). With the topology in the log, the second one can go.
+
+## Any two nodes
+
+`simulate-capacity dispatch-after-loss` and `cancel-after-loss` with `--set scale=100`: 1.71M devices on five nodes, 5% loss each way, routers that forget
+after 30 to 180 s, simulated time, seed 1. The grant is then one repetition per 23 s. Traffic is per idle device and minute.
+
+| Firmware | Requests | Replies | Dispatch: p95, p99 | Cancel: p95, p99 |
+|---|---|---|---|---|
+| f5ea7f3c | 4.09 | 0.84 | 93 s, 135 s | 23 s, 34 s |
+| The same; the two are a zone of six nodes | 4.08 | 0.83 | 2.5 s, 2.8 s | |
+| The same; they fail 150 s apart, and lists omit the first | 4.09 | 0.84 | 3.1 s, 3.4 s | |
+| Three sessions | 5.67 | 0.97 | 3.6 s, 3.9 s | 3.0 s, 3.5 s |
+| No heartbeats, and the earlier failover | 4.50 | 4.27 | 58 s, 70 s | 23 s, 33 s |
+| **One answered keepalive per 25 s, and an earlier hello** | 3.24 | 2.64 | 19 s, 31 s | 11 s, 17 s |
+
+A keepalive that is repeated until it is answered needs no slack for a lost one. So where the router keeps a mapping for 60 s, each session syncs every 50 s, in turn.
+That also replaces the search over six probe delays by one delay. Datagrams rise by 19%, and requests fall by 21%. A request costs a decryption, an observation and a digest row, so
+we expect about equal idle CPU, but did not measure it.
+
+Three sessions have by far the best reach. They cost 75% more requests than the chosen design and half as many sessions again, for a case that zones make rare.
+`sessionCount` still offers them.
+
+The earlier failover spent its four tokens on the two dead nodes, and then waited for the grant. Now two timeouts of the standby make the device check its primary, timeouts
+count per node, the fifth attempt is a hello, and the first challenge refills the bucket.
+
+| Variant | Result | Verdict |
+|---|---|---|
+| A bucket of 6 | Dispatch 17 s; state after a tenfold overload 14.2 s instead of 10.1 s (p95) | Rejected |
+| A free repetition every 12.5 s instead of 25 s | Dispatch 17.5 s; overload 12.7 s instead of 10.7 s. It exceeds the rate that `RetryPolicyTest` allows | Rejected |
+| The same only after a challenge | No change | Rejected |
+| A hello in every second attempt | Slowest device 139 s instead of 71 s; slowest cancel on poor links 83 s | Rejected |
+
+The overload is `overload` with `shard_cores=1` and `scale=400`.
+
+**A wrong guess.** After `power-loss`, devices held their state after 60 s (p95) instead of 43 s, and we blamed the new rules. Most of it came from the experiment: 70 s after
+their boot, the earlier firmware had mostly seen one reply, and still had the small grant of an empty cell. Starting at 300 s, the figures are 55 s against 50 s, and 13.8 s against 15.7 s after the overload.
+The slowest device after `power-loss` is still worse: over 120 s against 95 s.
+
+## What is left
+
+- At that size and grant, the slowest uncurtailed device needs 71 to 74 s (three seeds), because a lost hello is repeated only at the next token.
+- Servers cannot make f5ea7f3c's firmware check its primary more often, except by withholding acknowledgements or by a list of one node. We did neither.
+- In `uneven-storm`, one poor-link device of three seeds missed an amend for over 52 s; the earlier firmware's worst was 25 s. Slow links therefore keep the earlier pace of hellos.
+
+## Six voters
+
+Spin finds no violation with six voters, two of them silent and one restarting (20,042,942 states). That search alone proves little: it also passes without the term fence,
+because two quorums of four share two voters, and only one forgets. The useful argument is that four of six include three of any five. So the model of five voters, whose injected bugs
+all fail, covers six even if the sixth forgets everything. That a site serves again is outside the models; `zone-loss.yaml` shows it.
