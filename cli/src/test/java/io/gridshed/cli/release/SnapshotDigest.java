@@ -25,7 +25,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SnapshotDigest {
     private static final int COLUMN_PAGE_SIZE = 16_384;
     private static final Set<String> BITMAP_FIELDS =
-            Set.of("added_devices", "released_devices", "selected_devices", "assigned_devices");
+            Set.of("devices", "added_devices", "released_devices", "selected_devices", "assigned_devices");
 
     private SnapshotDigest() {}
 
