@@ -24,12 +24,14 @@ record GarbageCollector(LogArchive archive) {
             ChunkNames.streamNames(oldest.getSnapshot()).forEach(retainedChunks::add);
         }
         for (long sequence : archive.listSequences(0)) {
-            if (sequence < oldest.getSnapshot().getReplaySequence()) {
+            if (newest.getHead().getOriginSequence() <= sequence
+                    && sequence < oldest.getSnapshot().getReplaySequence()) {
                 archive.deleteRecord(sequence);
             }
         }
         for (String name : archive.listChunkNames()) {
             if (!retainedChunks.contains(name)
+                    && newest.getHead().getOriginSequence() <= ChunkNames.getSnapshotSequence(name)
                     && ChunkNames.getSnapshotSequence(name) < newest.getHead().getSequence()) {
                 archive.deleteChunk(name);
             }

@@ -31,6 +31,7 @@ public final class LogRestorer {
 
     private final LogArchive archive;
     private final LogArchive.End end;
+    private boolean hasReplayed;
 
     /** The arguments with which every replica of a restored log is created. */
     public record RestoredLog(long term, long lastIndex, Path snapshotDirectory) {}
@@ -58,6 +59,7 @@ public final class LogRestorer {
     public void replayArchive(StateMachine stateMachine, Path directory) throws IOException {
         ArchivedSnapshot snapshot = findIntactSnapshot(directory);
         stateMachine.restoreSnapshot(directory);
+        hasReplayed = true;
         readEntries(
                 snapshot,
                 entry -> stateMachine.applyEntry(
@@ -80,6 +82,7 @@ public final class LogRestorer {
         record.getHeadBuilder()
                 .setSequence(sequence)
                 .setSnapshotSequence(sequence)
+                .setOriginSequence(hasReplayed ? end.head().getOriginSequence() : sequence)
                 .setGeneration(end.head().getGeneration() + 1)
                 .setPosition(LogTail.createPosition(lastIndex))
                 .setTimeMillis(nowMillis)

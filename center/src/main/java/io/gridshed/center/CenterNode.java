@@ -1,10 +1,10 @@
 package io.gridshed.center;
 
 import com.google.common.io.Closer;
+import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.log.FilePageStore;
-import io.gridshed.center.log.GatedEntries;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
@@ -22,6 +22,7 @@ import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
 import io.gridshed.server.archive.ArchivedLog;
+import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
@@ -64,7 +65,7 @@ public final class CenterNode {
                 context,
                 LogKind.CENTER,
                 stateMachine,
-                new ArchivedLog.Rules(new GatedEntries(stateMachine), null),
+                new ArchivedLog.Rules(_ -> stateMachine.readState(CenterState::wasLastEntryGated), null),
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
@@ -91,6 +92,9 @@ public final class CenterNode {
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
         routes.addAll(results.getRoutes());
+        ObjectStore archiveStore = context.runtime().openArchiveStore(context);
+        closer.register(archiveStore::close);
+        routes.add(new ClusterArchive(archiveStore, context.config(), context.secrets()).createStatusRoute(clock));
         OpenAdr openAdr =
                 OpenAdr.startOpenAdr(context, settings, replica, links, services.tokens(), results::getVersions);
         closer.register(openAdr::close);

@@ -8,6 +8,7 @@ import io.gridshed.center.results.VersionLog;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -26,6 +27,11 @@ public record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
     @Override
     public void awaitBarrier() {
         replica.awaitBarrier();
+    }
+
+    @Override
+    public void awaitArchived(ArchiveScope scope) {
+        replica.awaitArchived(scope);
     }
 
     @Override

@@ -33,6 +33,7 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramLimits;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
@@ -77,7 +78,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the center's services and reconciler on an in-memory log, against scripted regions. */
 class ReconciliationTest {
@@ -369,24 +369,6 @@ class ReconciliationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The center records no position of the entries that a cell appends by itself",
-            withExceptions = AssertionError.class)
-    void reportsACellThatHasLostOnlyItsRounds() {
-        createEvent();
-        south.appliedIndex.addAndGet(10);
-        south.statusCalls.drainPermits();
-        south.statusCalls.acquireUninterruptibly(3);
-
-        south.appliedIndex.addAndGet(-10);
-        south.statusCalls.drainPermits();
-        south.statusCalls.acquireUninterruptibly(3);
-
-        assertThat(services.regions().getRegionHealth("south").state())
-                .isEqualTo(ClusterHealth.RegionState.CELL_ROLLED_BACK);
-    }
-
-    @Test
     void acknowledgesNoRegistryChangeAfterARollbackOfTheCenter(@TempDir Path snapshotDirectory) throws IOException {
         var limits = new ProgramLimits(1, null, null, null);
         var oldState = new CenterStateMachine(new ResultVersionChains());
@@ -665,7 +647,8 @@ class ReconciliationTest {
                 .isEqualTo(lostId);
 
         reconciler.close();
-        restored.recoverFromCells(Map.of(), Set.of(), context.timeSource().getEpochMillis(), "");
+        restored.recoverFromCells(new CenterRecovery.Inputs(
+                Map.of(), Set.of(), context.timeSource().getEpochMillis(), /* isBackup= */ true));
         startLeader(restored, restoredLog);
 
         assertThat(shortTimeoutServices

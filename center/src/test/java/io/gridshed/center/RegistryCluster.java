@@ -149,7 +149,7 @@ final class RegistryCluster implements Closeable {
         await().atMost(LONG_TIMEOUT)
                 .until(() -> replica.readState(state ->
                         state.getCells().getCell("north").getLocalActionSequence() == north.state.getLastAuditSequence()
-                                && state.getOutbox().countItems(REGIONS, Long.MAX_VALUE) == 0));
+                                && state.getOutbox().countChanges(REGIONS, Long.MAX_VALUE) == 0));
     }
 
     @Override

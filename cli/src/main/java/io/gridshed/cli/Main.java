@@ -1,6 +1,7 @@
 package io.gridshed.cli;
 
 import io.gridshed.cli.audit.AuditCommand;
+import io.gridshed.cli.backup.ArchiveCommand;
 import io.gridshed.cli.backup.BackupCommand;
 import io.gridshed.cli.baseline.BaselineCommand;
 import io.gridshed.cli.bench.BenchCommand;
@@ -79,6 +80,7 @@ public final class Main {
             ResultsCommand.class,
             BaselineCommand.class,
             ReadingsCommand.class,
+            ArchiveCommand.class,
             BackupCommand.class,
             CertificateCommand.class,
             SecretCommand.class,

@@ -38,6 +38,7 @@ public final class CenterMigration implements ReleasedStateMachine {
                 SnapshotRecord::getDevicePage,
                 page -> SnapshotRecord.newBuilder().setDevicePage(page).build()));
         steps.add(new OpenAdrEventStep());
+        steps.add(new RecoveryRecordStep());
         steps.add(new DecisionPrincipalStep());
         steps.add(new CenterOwnershipStep(grid));
         return steps;

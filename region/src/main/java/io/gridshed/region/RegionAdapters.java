@@ -32,8 +32,4 @@ public interface RegionAdapters {
             throws IOException;
 
     void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException;
-
-    /** Lets a voter that has a disk notice that it may run on a copy of it. */
-    default void trackUnreachedPeriod(NodeContext context, RegionControl control, long startMillis)
-            throws IOException {}
 }

@@ -50,7 +50,7 @@ public final class RegionNode {
     /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
     public static RunningNode.OperatorApi startSubsystems(NodeContext context, RegionAdapters adapters, Closer closer)
             throws IOException {
-        long startMillis = context.timeSource().getEpochMillis();
+
         var state = new RegionStateMachine();
         DigestExchange digests = DigestExchange.createExchange(context, state.getRegistry());
         var queries = new CellQueryExecutor(context, state, digests, RoundScheduler.readSettings(context));
@@ -66,7 +66,7 @@ public final class RegionNode {
         List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         ReadingSink readingSink;
         if (context.node().isVoter()) {
-            adapters.trackUnreachedPeriod(context, control, startMillis);
+
             ResultStore resultStore = ResultStore.openStore(context);
 
             RegionReadings readings = RegionReadings.startReadings(
@@ -91,7 +91,7 @@ public final class RegionNode {
             services.addAll(readings.createServices());
             services.add(results.getService());
             logs.put(LogKind.READINGS.getLogName(), readings.getLog());
-            routes.add(readings.createBackupRoute(control::findUnreachedSince));
+
             readingSink = readings.getSink();
         } else {
             var relay = new UploadRelay(context, control);

@@ -34,9 +34,4 @@ record SystemAdapters(StartupListener listener) implements RegionAdapters {
     public void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException {
         closer.register(RpcServer.startServer(context, services)::close);
     }
-
-    @Override
-    public void trackUnreachedPeriod(NodeContext context, RegionControl control, long startMillis) throws IOException {
-        control.trackUnreachedPeriod(context.dataDirectory(), startMillis);
-    }
 }

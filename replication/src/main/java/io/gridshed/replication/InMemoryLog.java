@@ -16,6 +16,7 @@ public final class InMemoryLog implements ReplicatedLog {
     private final Leadership leadership = new Leadership();
     private long appliedIndex;
     private boolean isAvailable = true;
+    private volatile boolean isArchiveAvailable = true;
 
     public InMemoryLog(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
@@ -72,6 +73,18 @@ public final class InMemoryLog implements ReplicatedLog {
     /** Sets whether appends and barriers succeed, as if the majority were reachable or not. */
     public synchronized void setAvailable(boolean isAvailable) {
         this.isAvailable = isAvailable;
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitArchived(ArchiveScope scope) {
+        return isArchiveAvailable || scope == ArchiveScope.GATED_ENTRIES
+                ? CompletableFuture.completedFuture(0L)
+                : failAsUnavailable();
+    }
+
+    /** Sets whether the log acts as if it could archive new entries. */
+    public void setArchiveAvailable(boolean isArchiveAvailable) {
+        this.isArchiveAvailable = isArchiveAvailable;
     }
 
     /** Gains or loses leadership, and notifies the listeners. */

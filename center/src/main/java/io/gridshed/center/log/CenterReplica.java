@@ -7,6 +7,7 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogStatus;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
@@ -31,6 +32,7 @@ public final class CenterReplica {
     private final List<String> regions;
     private final LargeRequestGate largeRequests = new LargeRequestGate();
     private volatile boolean isLeader;
+    private volatile Function<Decision, CompletableFuture<?>> decisionProtector = CompletableFuture::completedFuture;
 
     private CenterReplica(
             CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
@@ -89,6 +91,28 @@ public final class CenterReplica {
     public <T> T readCurrentState(Function<CenterState, T> reader) {
         awaitBarrier();
         return readState(reader);
+    }
+
+    /** See {@link ReplicatedLog#awaitArchived}. Must not be called under the state's lock. */
+    public CompletableFuture<Long> awaitArchivedAsync(ArchiveScope scope) {
+        return log.awaitArchived(scope);
+    }
+
+    public void awaitArchived(ArchiveScope scope) {
+        Futures.awaitResult(log.awaitArchived(scope));
+    }
+
+    public boolean conflictsWithArchive() {
+        return log.conflictsWithArchive();
+    }
+
+    /** Starts making {@code decision} survive the loss of the center, and returns a future that completes within a second, also if nothing can. */
+    public CompletableFuture<?> protectDecision(Decision decision) {
+        return decisionProtector.apply(decision);
+    }
+
+    public void setDecisionProtector(Function<Decision, CompletableFuture<?>> protector) {
+        decisionProtector = protector;
     }
 
     public void awaitBarrier() {

@@ -5,11 +5,11 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PageStore;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
-import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
@@ -17,8 +17,6 @@ import io.gridshed.server.task.TimedWaiter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -89,9 +87,8 @@ public final class CenterStateMachine implements StateMachine {
     }
 
     /** See {@link CenterState#recoverFromCells}. No log may be driving this instance. */
-    public void recoverFromCells(
-            Map<String, RegionStateMachine> cellStates, Set<String> lostRegions, long nowMillis, String auditDetail) {
-        state.recoverFromCells(cellStates, lostRegions, nowMillis, auditDetail);
+    public void recoverFromCells(CenterRecovery.Inputs inputs) {
+        state.recoverFromCells(inputs);
     }
 
     /** Runs {@code reader} under the lock. It must not block, or keep a mutable part of the state. */

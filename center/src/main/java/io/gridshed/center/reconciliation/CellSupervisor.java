@@ -15,6 +15,7 @@ import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.region.proto.ListLocalActionsResponse;
@@ -146,6 +147,7 @@ final class CellSupervisor {
     boolean canDeliverChanges(CenterState state) {
         CellRecord cell = state.getCells().getCell(link.getRegion());
         return cell.getRollback() != Rollback.ROLLBACK_CENTER
+                && !replica.conflictsWithArchive()
                 && link.getLastContact()
                         .map(RegionLink.Contact::status)
                         .filter(status -> status.getEpoch() > 0
@@ -208,7 +210,8 @@ final class CellSupervisor {
             return;
         }
         Function<CenterState, Boolean> isAhead = state -> isCellAhead(status, state);
-        if (status.getAppliedIndex() < cell.getConfirmedLogIndex()
+        if (status.getConflictsWithArchive()
+                || status.getAppliedIndex() < cell.getConfirmedLogIndex()
                 || status.getLastLocalActionSequence() < cell.getLocalActionSequence()) {
             recordRollback(cell, status, Rollback.ROLLBACK_CELL);
         } else if (replica.readState(isAhead) && replica.readCurrentState(isAhead)) {
@@ -253,6 +256,7 @@ final class CellSupervisor {
         }
         CellRecord cell = getCell();
         if (cell.getCellId().equals(cellId)) {
+            replica.awaitArchived(ArchiveScope.GATED_ENTRIES);
             ControlResult result = Futures.awaitResult(link.applyChange(CellTable.createEpochChange(cell)));
             RejectedChangeException.checkAccepted(link.getRegion(), result);
             LOG.info("region={} has epoch={} (cell_id={})", link.getRegion(), cell.getInitialEpoch(), cellId);

@@ -8,11 +8,13 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.format.MessageLists;
+import io.gridshed.core.region.GatedChanges;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.Futures;
@@ -24,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 
 /**
@@ -78,7 +81,8 @@ final class OutboxDeliverer {
         }
     }
 
-    private record Attempt(Batch batch, CompletableFuture<ControlResult> answer) {}
+    /** @param archived completes when the batch may be sent */
+    private record Attempt(Batch batch, CompletableFuture<?> archived, CompletableFuture<ControlResult> answer) {}
 
     OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor) {
         this.replica = replica;
@@ -97,6 +101,7 @@ final class OutboxDeliverer {
             }
             sendEarlyCopy(inFlight);
             sendBatches(inFlight);
+            sendEarlyCopy(inFlight);
         } while (!inFlight.isEmpty());
     }
 
@@ -117,7 +122,7 @@ final class OutboxDeliverer {
         return !inFlight.isEmpty() && inFlight.getFirst().answer().isDone();
     }
 
-    /** Sends a copy of the exemptions and revocations that the next batch does not reach, and repeats one that has failed. */
+    /** Sends a copy of the restrictions and revocations that wait for the archive or a later batch, and repeats one that has failed. */
     private void sendEarlyCopy(Deque<Attempt> inFlight) {
         if (earlyCopy.isCompletedExceptionally()) {
             earlyCopySequence = 0;
@@ -131,12 +136,17 @@ final class OutboxDeliverer {
 
     private Optional<RegistryChange> createEarlyCopy(CenterState state, Deque<Attempt> inFlight) {
         Outbox outbox = state.getOutbox();
-        if (earlyCopySequence == outbox.getLastSequence() || !canSendBatch(state, inFlight)) {
+        Optional<Attempt> waiting = inFlight.stream()
+                .filter(attempt -> attempt.archived().state() != Future.State.SUCCESS)
+                .findFirst();
+        if (earlyCopySequence == outbox.getLastSequence() || (waiting.isEmpty() && !canSendBatch(state, inFlight))) {
             return Optional.empty();
         }
-        long batchSequence = outbox.listNextBatch(link.getRegion(), getSentSequence(inFlight))
-                .getLast()
-                .getSequence();
+        long batchSequence = waiting.isPresent()
+                ? waiting.get().batch().items().getFirst().getSequence() - 1
+                : outbox.listNextBatch(link.getRegion(), getSentSequence(inFlight))
+                        .getLast()
+                        .getSequence();
         List<OutboxItem> items = outbox.listUrgentItems(link.getRegion(), Math.max(earlyCopySequence, batchSequence));
         earlyCopySequence =
                 items.isEmpty() ? outbox.getLastSequence() : items.getLast().getSequence();
@@ -214,11 +224,15 @@ final class OutboxDeliverer {
                 : replica.readState(state -> state.getMessages().createMessage(batch.items(), batch.fence()));
         // If a record has changed meanwhile, the next iteration builds the message again.
         if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
-            CompletableFuture<ControlResult> answer = sendInParts(message.toBuilder()
+            RegistryChange.Builder ordered = message.toBuilder()
                     .setPreviousSequence(getSentSequence(inFlight))
-                    .setMaxTransferRecordBytes(MAX_MESSAGE_RECORD_BYTES));
+                    .setMaxTransferRecordBytes(MAX_MESSAGE_RECORD_BYTES);
+            CompletableFuture<?> archived = batch.hasChange(GatedChanges::isGated)
+                    ? replica.awaitArchivedAsync(ArchiveScope.GATED_ENTRIES)
+                    : CompletableFuture.completedFuture(null);
+            CompletableFuture<ControlResult> answer = archived.thenCompose(_ -> sendInParts(ordered));
             var _ = answer.whenComplete((_, _) -> replica.signalChange());
-            inFlight.addLast(new Attempt(batch, answer));
+            inFlight.addLast(new Attempt(batch, archived, answer));
         }
     }
 

@@ -26,6 +26,7 @@ public final class Reconciler implements AutoCloseable {
     public static Reconciler startReconciler(
             TaskRunner tasks, CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
         var reconciler = new Reconciler(tasks, replica.getWaiter());
+        replica.setDecisionProtector(new DecisionProtector(replica, links)::protectDecision);
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
         tasks.repeatTask(EVENT_DELIVERY_TASK, Duration.ZERO, eventDeliverer::startDeliveries);
         tasks.repeatTask("share-rebalancing", rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);

@@ -80,8 +80,6 @@ public final class RegionLink {
     private final TimeSource timeSource;
     private final Duration callTimeout;
     private volatile @Nullable Contact lastContact;
-    /** The region time of the first contact, or 0. */
-    private volatile long firstContactMillis;
 
     private volatile boolean isCutOff;
     /** When the present series of uninterrupted contacts began. */
@@ -120,9 +118,7 @@ public final class RegionLink {
         long sentNanos = timeSource.getMonotonicNanos();
         try {
             RegionStatus status = Futures.awaitResult(callRegion(callTimeout, HEDGE_DELAY, this::requestStatus));
-            if (firstContactMillis == 0) {
-                firstContactMillis = status.getRegionTimeMillis();
-            }
+
             if (!isRecent(lastContact)) {
                 contactStartNanos = timeSource.getMonotonicNanos();
             }
@@ -244,9 +240,7 @@ public final class RegionLink {
     }
 
     private RegionStatus requestStatus(RegionControlServiceBlockingStub stub) {
-        return stub.getRegionStatus(GetRegionStatusRequest.newBuilder()
-                .setFirstContactMillis(firstContactMillis)
-                .build());
+        return stub.getRegionStatus(GetRegionStatusRequest.getDefaultInstance());
     }
 
     private <R> CompletableFuture<R> readStatus(

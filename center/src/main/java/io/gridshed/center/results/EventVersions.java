@@ -14,6 +14,7 @@ import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.time.TimeSource;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.server.results.RegionResultsClient;
 import io.gridshed.server.results.ResultEncoding;
 import java.security.PrivateKey;
@@ -35,19 +36,19 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
     }
 
     List<ResultVersion> listVersions(String eventId) {
-        return chains.getVersions(eventId).stream()
+        return awaitArchived(chains.getVersions(eventId)).stream()
                 .map(EventVersions::parseEntry)
                 .toList();
     }
 
     Stream<ResultVersion> streamNewestVersions(String afterEventId) {
-        return chains.listNewestVersions(afterEventId).stream().map(EventVersions::parseEntry);
+        return awaitArchived(chains.listNewestVersions(afterEventId)).stream().map(EventVersions::parseEntry);
     }
 
     /** Returns the hash under which the center lists a region's version, or an empty string if it lists none. */
     String findListedHash(String eventId, String region, int version) {
         log.awaitBarrier();
-        return chains.getVersions(eventId).reversed().stream()
+        return awaitArchived(chains.getVersions(eventId)).reversed().stream()
                 .map(EventVersions::parseEventManifest)
                 .flatMap(published -> published.manifest().regions().stream())
                 .filter(reference -> reference.region().equals(region) && reference.version() == version)
@@ -68,7 +69,7 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
             List<PublishedManifest<RegionalManifest>> regionalVersions,
             BiPredicate<PublishedManifest<RegionalManifest>, PublishedManifest<RegionalManifest>> isSuccessor) {
         while (true) {
-            EventVersionEntry previousEntry = Iterables.getLast(chains.getVersions(eventId), null);
+            EventVersionEntry previousEntry = Iterables.getLast(awaitArchived(chains.getVersions(eventId)), null);
             ResultVersion previous = previousEntry == null ? null : parseEntry(previousEntry);
             Map<String, PublishedManifest<RegionalManifest>> newest = new TreeMap<>();
             if (previous != null) {
@@ -88,9 +89,15 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
             ResultVersion version = createVersion(eventId, previous, newest, describeAdditions(additions));
             // A rejection means that another request extended the chain first, and this node has applied that.
             if (appendVersion(version)) {
-                return version;
+                return awaitArchived(version);
             }
         }
+    }
+
+    /** Returns {@code versions}, which this node has applied, once they are archived. */
+    private <T> T awaitArchived(T versions) {
+        log.awaitArchived(ArchiveScope.GATED_ENTRIES);
+        return versions;
     }
 
     private ResultVersion createVersion(
@@ -157,6 +164,8 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
         version.regions()
                 .forEach(
                         regional -> entry.addRegionalManifests(regional.signed().toProto()));
+        // A version that cannot be archived would block the reads of the earlier ones.
+        log.awaitArchived(ArchiveScope.NEW_WRITE);
         return log.appendEntry(entry.build()).getRejection().isEmpty();
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.center.results;
 
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,9 +20,12 @@ public interface VersionLog {
     /** Returns once this node has applied everything that was committed before the call. */
     void awaitBarrier();
 
+    /** See {@link io.gridshed.replication.ReplicatedLog#awaitArchived}. */
+    default void awaitArchived(ArchiveScope scope) {}
+
     boolean isLeader();
 
-    /** Returns the lowest number that a new version of an accepted event may have. A restore raises it. */
+    /** Returns the lowest number that a new version of an accepted event may have. A restore by an earlier release has raised it. */
     int getMinVersion(String eventId);
 
     /** Returns the event's newest accepted change of method in the audit log. */

@@ -26,6 +26,7 @@ import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.ProgramDefinition;
 import io.gridshed.client.operator.ProgramLimits;
+import io.gridshed.client.operator.ScheduledEvents;
 import io.gridshed.client.operator.TokenDetails;
 import io.gridshed.client.operator.TokenRequest;
 import io.gridshed.core.results.RegionalManifest;
@@ -279,13 +280,18 @@ public final class CenterRoutes {
                         "Rebuild a region's empty or restored cell under a new epoch")
                 .addQueryParameter(
                         "exemptions_reconciled",
-                        "Required for a restored cell: true if the center has every exemption made since the backup.")
+                        "Required for a restored cell: true if the center has every exemption that the archive may lack.")
+                .addQueryParameter(
+                        "scheduled_events", "Required if a restored cell would run unfinished events: keep or cancel.")
                 .respondWithJson(OperationResponse.class, request -> {
                     String region = request.getPathParameter("region");
                     return regions.rebuildCell(
                             Caller.fromRequest(request),
                             region,
                             request.getBooleanQueryParameter("exemptions_reconciled"),
+                            request.findQueryParameter("scheduled_events")
+                                    .map(ScheduledEvents::parseName)
+                                    .orElse(null),
                             listResultVersions.apply(region));
                 });
     }

@@ -18,6 +18,7 @@ import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.server.node.Futures;
@@ -105,6 +106,7 @@ public final class DeviceImporter {
                         .setStartSequence(auditSequence)
                         .setCaller(caller.principal() + " " + caller.requestId())
                         .build();
+                replica.awaitArchived(ArchiveScope.NEW_WRITE);
                 run.commitFile(attempt, initialSequence);
             }
         } finally {

@@ -7,11 +7,13 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.ClusterHealth.RegionState;
 import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.ScheduledEvents;
+import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CellRecord;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Refusal;
-import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.region.proto.RegionStatus;
@@ -53,7 +55,9 @@ public final class RegionService {
         Optional<RegionStatus> status = contact.map(RegionLink.Contact::status);
         return replica.readState(state -> {
             RegionState regionState = status.filter(_ -> !link.isCutOff())
-                    .map(present -> classifyCell(present, state.getCells().getCell(region)))
+                    .map(present -> replica.conflictsWithArchive()
+                            ? RegionState.CENTER_ROLLED_BACK
+                            : classifyCell(present, state.getCells().getCell(region)))
                     .orElse(RegionState.UNREACHABLE);
             return new ClusterHealth.Region(
                     region,
@@ -79,29 +83,42 @@ public final class RegionService {
      * Gives the region's new cell, empty or restored, a new epoch and the center's copy of its registry. The caller
      * asserts that every node of the previous cell is retired.
      *
-     * @param areExemptionsReconciled the caller's statement, required for a cell that is restored or was lost with the center, that the center has every
-     *     exemption that was made since the backup
+     * @param areExemptionsReconciled the caller's statement that the center has every exemption that the archive may lack
+     * @param scheduledEvents what becomes of the unfinished events, whose cancels the archive may lack too
      * @param listedResults for each event, the region's newest result version at the center
      */
     public OperationResponse rebuildCell(
-            Caller caller, String region, boolean areExemptionsReconciled, List<RegionalManifest> listedResults) {
+            Caller caller,
+            String region,
+            boolean areExemptionsReconciled,
+            @Nullable ScheduledEvents scheduledEvents,
+            List<RegionalManifest> listedResults) {
         RegionLink link = links.getLink(region);
         Decision decision = runner.commitRequest(caller, "rebuild_cell", region, operation -> {
             RegionStatus status = link.fetchStatus();
             boolean lacksLaterChanges = status.getIsRestored()
                     || replica.readState(
                             state -> state.getCells().getCell(region).getWasLostWithCenter());
-            if (status.getEpoch() == 0 && lacksLaterChanges && !areExemptionsReconciled) {
+            boolean needsConfirmation = status.getEpoch() == 0 && lacksLaterChanges;
+            List<String> unconfirmedIds =
+                    needsConfirmation && scheduledEvents == null ? listResumingEvents(link, status) : List.of();
+            if (needsConfirmation && !areExemptionsReconciled) {
+                operation.setRefusal(
+                        RequestRunner.createRefusal(
+                                Refusal.Reason.REASON_CONFLICT,
+                                "region=" + region
+                                        + " may have lost its last exemptions. Add each one that 'gridshed exemption list' lacks, then pass --exemptions-reconciled"));
+            } else if (!unconfirmedIds.isEmpty()) {
                 operation.setRefusal(RequestRunner.createRefusal(
                         Refusal.Reason.REASON_CONFLICT,
-                        "The state of region=" + region + " comes from a backup. Add each later exemption that"
-                                + " 'gridshed exemption list' lacks, then pass --exemptions-reconciled"));
+                        "region=%s may have lost its last cancels, and would run event_ids=%s. Cancel each one that was cancelled, then pass --scheduled-events keep. Or pass --scheduled-events cancel."
+                                .formatted(region, unconfirmedIds)));
             } else if (status.getEpoch() == 0) {
                 CellIdentity.Builder cell = operation
                         .getRebuildCellBuilder()
                         .setRegion(region)
                         .setCellId(status.getCellId())
-                        .setEarlierResults(LostResults.describeListedResults(listedResults));
+                        .setCancelsEvents(scheduledEvents == ScheduledEvents.CANCEL);
                 listedResults.forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(
@@ -111,6 +128,22 @@ public final class RegionService {
             }
         });
         return runner.awaitDelivery(decision, settings.exemptionTimeout());
+    }
+
+    /** Returns the unfinished events that the cell has open or lacks. Its restore has cancelled the others. */
+    private List<String> listResumingEvents(RegionLink link, RegionStatus status) {
+        long nowMillis = replica.getEarliestEpochMillis();
+        return replica.readCurrentState(state -> state.getEvents().listEvents()).stream()
+                .filter(event -> !event.getIsCancelled()
+                        && nowMillis < event.getEndMillis()
+                        && event.containsShares(link.getRegion())
+                        && !EventTable.isClosed(event.getSharesOrThrow(link.getRegion())))
+                .map(EventRecord::getEventId)
+                .filter(eventId -> status.containsRunningEventRevisions(eventId)
+                        || link.fetchEventStatus(eventId, Integer.MAX_VALUE)
+                                .handle((_, failure) -> failure != null)
+                                .join())
+                .toList();
     }
 
     private static RegionState classifyCell(RegionStatus status, CellRecord cell) {
@@ -136,10 +169,10 @@ public final class RegionService {
             case REBUILDING ->
                 "The cell is receiving its devices and exemptions, and dispatches nothing until it has all.";
             case CELL_ROLLED_BACK ->
-                "The cell has lost confirmed changes, as after a start from old disks. Restore it from a backup.";
+                "The cell has lost confirmed changes, as after a start from old disks. Restore it from the archive.";
             case CENTER_ROLLED_BACK ->
                 "The center has lost delivered changes, as after a start from old disks. Registry changes stay"
-                        + " pending. Restore the center from a backup taken before that start.";
+                        + " pending. Restore the center from the archive.";
         };
     }
 }

@@ -14,11 +14,13 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeliveryProgress;
+import io.gridshed.core.center.GatedEntries;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.OutcomeUnknownException;
 import io.gridshed.server.auth.Authenticator;
@@ -36,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class RequestRunner {
     private static final Logger LOG = LoggerFactory.getLogger(RequestRunner.class);
     private static final int MAX_DETAIL_LENGTH = 2000;
-
-    /** Below the delay after which the CLI repeats a request at another node. */
-    private static final Duration COPY_TIMEOUT = Duration.ofMillis(500);
 
     private final CenterReplica replica;
     private final Function<OperatorRequest, Decision> commitToLog;
@@ -86,16 +85,19 @@ public final class RequestRunner {
                     "The idempotency key '%s' was used for a different request".formatted(caller.requestId()));
         }
         if (decision.hasRefusal()) {
-            awaitCopy(decision);
+            replica.protectDecision(decision).join();
             throw createRefusal(decision, decision.getRefusal(), decision.getRefusedRegionsList());
         }
         return decision;
     }
 
-    /** Waits briefly for one region to store {@code decision}, which then survives a restore of the center. */
-    void awaitCopy(Decision decision) {
-        String requestId = decision.getRequestId();
-        replica.awaitOutboxCondition(requestId, COPY_TIMEOUT, state -> state.isDecisionCopied(requestId));
+    /** Returns once {@code decision}, which is of a gated request, is archived. */
+    void awaitArchived(Decision decision) {
+        try {
+            replica.awaitArchived(ArchiveScope.GATED_ENTRIES);
+        } catch (LogUnavailableException e) {
+            throw createUnknownOutcome(decision.getRequestId(), e);
+        }
     }
 
     /** The center's own keys belong to no principal. */
@@ -177,9 +179,16 @@ public final class RequestRunner {
         try {
             logStage(request, "received");
             setOperation.accept(request);
+            if (GatedEntries.isGatedRequest(request)) {
+                // An entry that cannot be archived would hold up the later exemptions in the outbox.
+                replica.awaitArchived(ArchiveScope.NEW_WRITE);
+            }
             logStage(request, "prepared");
             Decision decision = commitToLog.apply(request.build());
             logStage(request, "committed");
+            if (decision.getEventsCount() > 0 || request.hasCancelEvents()) {
+                var _ = replica.protectDecision(decision);
+            }
             return decision;
         } catch (LogUnavailableException | OutcomeUnknownException e) {
             // Even if this entry never commits, an earlier or later attempt with the same key may. So it is no refusal.

@@ -64,7 +64,7 @@ public final class TokenService {
                 operation.setIssueToken(record);
             }
         });
-        runner.awaitCopy(decision);
+        runner.awaitArchived(decision);
         return describeToken(record, isTokenRevoked(claims.tokenId()), authority.issueToken(claims));
     }
 

@@ -157,6 +157,7 @@ class ServerTest {
         Path backup = center.createBackup();
         String eventId = createEvent(START.toString(), 500, 600);
         center.awaitEvent(eventId, _ -> true);
+        center.awaitDecisionCopy();
         center.stopAfterDeliveries();
 
         center.restoreBackup(backup);

@@ -23,9 +23,11 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.RegionalManifest;
@@ -208,16 +210,24 @@ final class TestCenter implements Closeable {
                 successor, log.restoreInto(successor, Files.createTempDirectory(context.dataDirectory(), "snapshot")));
     }
 
+    /** Returns the state that the archive has, which is unavailable from now on. */
     Path createBackup() throws IOException {
         Path backup = Files.createTempDirectory(context.dataDirectory(), "backup");
         leaderState.captureSnapshot().writeTo(backup);
+        log.setArchiveAvailable(false);
         return backup;
+    }
+
+    void awaitDecisionCopy() {
+        waitUntil()
+                .until(() ->
+                        region.replayCell(epochMillis.get()).captureSnapshot().anyMatch(SnapshotPart::hasDecisionCopy));
     }
 
     void stopAfterDeliveries() throws IOException {
         waitUntil()
-                .until(() ->
-                        leaderState.readState(state -> state.getOutbox().countItems(regionNames, Long.MAX_VALUE) == 0));
+                .until(() -> leaderState.readState(
+                        state -> state.getOutbox().countChanges(regionNames, Long.MAX_VALUE) == 0));
         leader.close();
     }
 
@@ -225,8 +235,11 @@ final class TestCenter implements Closeable {
     void restoreBackup(Path backup) throws IOException {
         var restored = new CenterStateMachine(new ResultVersionChains());
         restored.restoreSnapshot(backup);
-        restored.recoverFromCells(
-                Map.of("north", region.replayCell(epochMillis.get())), Set.of(), epochMillis.get(), "");
+        restored.recoverFromCells(new CenterRecovery.Inputs(
+                Map.of("north", region.replayCell(epochMillis.get())),
+                Set.of(),
+                epochMillis.get(),
+                /* isBackup= */ false));
         startLeader(restored, new InMemoryLog(restored));
     }
 

@@ -1,12 +1,16 @@
 package io.gridshed.cli.backup;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.gridshed.archive.ObjectStore;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.server.archive.ArchiveLocations;
+import io.gridshed.server.archive.ClusterArchive;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -21,7 +25,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code backup} command group. */
-@Command(name = "backup", description = "Back up the sites of a running cluster, and restore lost ones.")
+@Command(
+        name = "backup",
+        description = "Take an offline copy of a running cluster, and return the whole cluster to it.")
 public final class BackupCommand {
     @Spec
     private CommandSpec command;
@@ -64,32 +70,48 @@ public final class BackupCommand {
     @Command(
             name = "restore",
             description =
-                    "Create the logs of stopped sites from a backup. Restoring the center also reads every other region.")
+                    "Create the logs of lost sites: from the archive if it has them, since it is newer, and else those of every site from a backup.")
     int restoreBackup(
             @Mixin DataDirectoryOption dataDirectory,
             @Parameters(paramLabel = "DIR") Path backupDirectory,
             @Option(
                             names = "--site",
-                            required = true,
                             paramLabel = "SITE",
                             split = ",",
-                            description = "Every site that is lost.")
-                    List<String> sites)
-            throws IOException {
-        BackupManifest manifest = BackupManifest.readManifest(backupDirectory);
-        Set<String> uniqueSites = new LinkedHashSet<>(sites);
-        new BackupRestorer(
-                        dataDirectory.getClusterDirectory(),
-                        backupDirectory,
-                        manifest,
-                        command.commandLine().getErr())
-                .restoreSites(uniqueSites);
-        PrintWriter output = command.commandLine().getOut();
-        output.println("Restored " + uniqueSites + " as of " + manifest.startedAt() + ". Start their nodes.");
-        if (uniqueSites.stream().anyMatch(site -> !site.equals(ClusterConfig.CENTER))) {
-            output.println(
-                    "A restored region serves no device until 'gridshed region rebuild'. First add each later exemption that 'gridshed exemption list' lacks.");
+                            description = "Every site that is lost (default: all).")
+                    @Nullable
+                    List<String> selectedSites,
+            @Option(
+                            names = "--ignore-archive",
+                            description = "Return every site to the backup, although the archive has a later state.")
+                    boolean ignoresArchive)
+            throws IOException, InterruptedException {
+        ClusterDirectory cluster = dataDirectory.getClusterDirectory();
+        List<String> allSites = cluster.readConfig().getSiteNames();
+        Set<String> sites = new LinkedHashSet<>(requireNonNullElse(selectedSites, allSites));
+        sites.forEach(cluster.readConfig()::checkSite);
+        RestoreSource source = BackupSource.openBackup(cluster, backupDirectory);
+        if (!ignoresArchive && isAnySiteArchived(cluster, sites)) {
+            command.commandLine().getErr().println("Using the archive, which is newer than the backup");
+            source = new ArchiveSource();
         }
+        Checks.checkInput(
+                !source.isBackup() || sites.containsAll(allSites),
+                "A backup restores only sites=" + allSites + " together");
+        new SiteRestorer(cluster, source, command.commandLine().getErr()).restoreSites(sites);
+        SiteRestorer.printNextSteps(sites, command.commandLine().getOut());
         return ExitStatus.SUCCESS;
+    }
+
+    private static boolean isAnySiteArchived(ClusterDirectory cluster, Set<String> sites) throws IOException {
+        try (ObjectStore store = ArchiveLocations.openStore(cluster.readConfig(), cluster.getSecrets())) {
+            var archive = new ClusterArchive(store, cluster.readConfig(), cluster.getSecrets());
+            for (String site : sites) {
+                if (!archive.openLog(site, archive.listLogs(site).getFirst()).isEmpty()) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

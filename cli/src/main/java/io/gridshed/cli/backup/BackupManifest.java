@@ -2,6 +2,7 @@ package io.gridshed.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code backup.json}.
@@ -27,16 +27,9 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
     static final int FORMAT_VERSION = 1;
     static final String FILE_NAME = "backup.json";
 
-    /**
-     * The snapshot of one log.
-     *
-     * @param unreachedSince of a control log: the cell's start, if it had heard no device since, as a copy of its disks has not
-     */
-    record Archive(
-            String site,
-            LogKind log,
-            String sha256,
-            @Nullable Instant unreachedSince) {
+    /** The snapshot of one log. Earlier releases also wrote {@code unreached_since}. */
+    @JsonIgnoreProperties("unreached_since")
+    record Archive(String site, LogKind log, String sha256) {
         Archive {
             checkArgument(site != null && log != null && sha256 != null, "an archive needs site, log and sha256");
         }
@@ -88,7 +81,7 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
         }
     }
 
-    private void verifyArchive(Path backupDirectory, String site, LogKind log) throws IOException {
+    void verifyArchive(Path backupDirectory, String site, LogKind log) throws IOException {
         Archive archive = findArchive(site, log)
                 .orElseThrow(() -> new InvalidInputException("%s has no %s log of site=%s; its sites are %s"
                         .formatted(backupDirectory, log.getLogName(), site, listSites())));

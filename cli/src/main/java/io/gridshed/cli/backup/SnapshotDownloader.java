@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Copies a log's snapshot from the first voter that can send one. */
-record SnapshotDownloader(ClusterDirectory cluster, BackupCipher cipher, PrintWriter progress) {
+record SnapshotDownloader(ClusterDirectory cluster, SnapshotDownloader.BodyWriter writer, PrintWriter progress) {
     /** A node writes the snapshot and verifies its checksums before it answers. */
     private static final Duration SNAPSHOT_TIMEOUT = Duration.ofHours(1);
 
@@ -35,7 +35,12 @@ record SnapshotDownloader(ClusterDirectory cluster, BackupCipher cipher, PrintWr
     private static final int MAX_FAILED_PROBE_COUNT = 2;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    /** Writes a current snapshot of one of the site's logs to {@code file}, encrypted. */
+    @FunctionalInterface
+    interface BodyWriter {
+        void writeFile(InputStream body, Path file) throws IOException;
+    }
+
+    /** Writes a current snapshot of one of the site's logs to {@code file}. */
     void downloadArchive(String site, LogKind log, Path file) throws IOException {
         progress.println("Reading the " + log.getLogName() + " log of " + site);
         long deadlineNanos = System.nanoTime() + OperatorClient.DEFAULT_RETRY_TIMEOUT.toNanos();
@@ -76,7 +81,7 @@ record SnapshotDownloader(ClusterDirectory cluster, BackupCipher cipher, PrintWr
                 var client = OperatorClient.connectToSite(cluster, List.of(node), Duration.ZERO)) {
             Future<Path> download = executor.submit(() -> {
                 try (InputStream body = client.openResponse(request)) {
-                    cipher.encryptToFile(body, file);
+                    writer.writeFile(body, file);
                 }
                 return file;
             });

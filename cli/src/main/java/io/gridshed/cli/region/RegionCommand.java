@@ -1,27 +1,20 @@
 package io.gridshed.cli.region;
 
-import io.gridshed.cli.common.DataDirectoryOption;
+import io.gridshed.cli.backup.InitCellCommand;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.cli.operator.TextTable;
-import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.TimeReset;
-import io.gridshed.server.cluster.ClusterInitializer;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,7 +24,7 @@ import picocli.CommandLine.Parameters;
         description = "Show the health of the regions, and rebuild a lost cell.",
         subcommands = {
             RegionCommand.ShowStatus.class,
-            RegionCommand.InitCell.class,
+            InitCellCommand.class,
             RegionCommand.Rebuild.class,
             RegionCommand.ResetTime.class
         })
@@ -80,32 +73,6 @@ public final class RegionCommand {
     }
 
     @Command(
-            name = "init-cell",
-            description = "Create the empty logs of a new cell for a region whose node directories are gone.")
-    static final class InitCell implements Callable<Integer> {
-        @Mixin
-        private DataDirectoryOption dataDirectory = new DataDirectoryOption();
-
-        @Parameters(paramLabel = "REGION")
-        private String region = "";
-
-        @Override
-        public Integer call() throws IOException {
-            ClusterDirectory directory = dataDirectory.getClusterDirectory();
-            ClusterConfig config = directory.readConfig();
-            for (NodeConfig node : config.getSiteNodes(config.getRegion(region).name())) {
-                Path nodeDirectory = directory.getNodeDirectory(node.id());
-                Checks.checkInput(
-                        !Files.exists(nodeDirectory),
-                        nodeDirectory
-                                + " exists. If the whole cell is lost, stop its nodes and delete their directories first.");
-            }
-            ClusterInitializer.createLogs(directory, config, region);
-            return ExitStatus.SUCCESS;
-        }
-    }
-
-    @Command(
             name = "reset-time",
             description = "Take back a wrong time that the cell of --site has logged. This cancels its events.")
     static final class ResetTime extends OperatorCommand {
@@ -135,8 +102,15 @@ public final class RegionCommand {
         @Option(
                 names = "--exemptions-reconciled",
                 description =
-                        "Required for a restored cell: states that the center has every exemption made since the backup.")
+                        "Required for a restored cell: states that the center has every exemption that the archive may lack.")
         private boolean areExemptionsReconciled;
+
+        @Option(
+                names = "--scheduled-events",
+                paramLabel = "keep|cancel",
+                description =
+                        "Required if a restored cell would run unfinished events, whose cancels the archive may lack.")
+        private @Nullable String scheduledEvents;
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
@@ -146,7 +120,8 @@ public final class RegionCommand {
             return client.sendChange(
                     idempotencyKey,
                     ApiRequest.createRequest("POST", "/v1/regions/{}/rebuild", region)
-                            .withQuery("exemptions_reconciled", areExemptionsReconciled));
+                            .withQuery("exemptions_reconciled", areExemptionsReconciled)
+                            .withQuery("scheduled_events", scheduledEvents));
         }
     }
 }

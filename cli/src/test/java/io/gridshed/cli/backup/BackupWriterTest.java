@@ -14,7 +14,6 @@ import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.format.Mappers;
-import io.gridshed.client.operator.BackupStatus;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.LogKind;
@@ -23,14 +22,11 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,8 +43,7 @@ class BackupWriterTest {
 
     private final List<HttpsServer> servers = new ArrayList<>();
     private final Map<String, HttpHandler> snapshotHandlers = new ConcurrentHashMap<>();
-    private final Map<String, BackupStatus> statusesByRegion = new ConcurrentHashMap<>();
-    private volatile int absentStatusCode = 404;
+
     private ClusterDirectory cluster;
 
     @BeforeEach
@@ -67,11 +62,7 @@ class BackupWriterTest {
                             .getOrDefault(node.id(), _ -> sendResponse(exchange, 200, node.id()))
                             .handle(exchange));
             server.createContext("/health/live", HttpExchange::close);
-            server.createContext(BackupStatus.PATH, exchange -> {
-                BackupStatus status = statusesByRegion.get(node.site());
-                sendResponse(
-                        exchange, status == null ? absentStatusCode : 200, Mappers.JSON.writeValueAsString(status));
-            });
+
             server.start();
             servers.add(server);
         }
@@ -90,66 +81,6 @@ class BackupWriterTest {
         writeBackup();
 
         assertThat(readArchive("north")).isEqualTo("north-3");
-    }
-
-    @Test
-    void readsTheRegionsAgainIfOneForwardedEarlierReadingsMeanwhile() throws IOException {
-        var isForwarded = new AtomicBoolean();
-        statusesByRegion.put("south", new BackupStatus(10, Map.of("north", 7L), null));
-        snapshotHandlers.put("north-1", exchange -> sendResponse(exchange, 200, "isForwarded=" + isForwarded));
-        snapshotHandlers.put("south-1", exchange -> {
-            isForwarded.set(true);
-            // Later batches keep arriving and leaving.
-            long nextIndex = statusesByRegion.get("south").readingsIndex() + 1;
-            statusesByRegion.put("south", new BackupStatus(nextIndex, Map.of("north", nextIndex), null));
-            sendResponse(exchange, 200, "south-1");
-        });
-
-        writeBackup();
-
-        assertThat(readArchive("north")).isEqualTo("isForwarded=true");
-    }
-
-    @Test
-    void recordsSinceWhenNoDeviceHasReachedACell() throws IOException {
-        statusesByRegion.put("north", new BackupStatus(1, Map.of(), Instant.EPOCH));
-        statusesByRegion.put("south", new BackupStatus(1, Map.of(), null));
-
-        assertThat(writeBackup().archives())
-                .filteredOn(archive -> archive.log() == LogKind.CONTROL)
-                .extracting(BackupManifest.Archive::unreachedSince)
-                .containsExactly(Instant.EPOCH, null);
-    }
-
-    @Test
-    void asksACellAgainThatWasStillStartingBeforeItsSnapshot() throws IOException {
-        absentStatusCode = 503;
-        statusesByRegion.put("south", new BackupStatus(1, Map.of(), null));
-        snapshotHandlers.put("north-1", exchange -> {
-            statusesByRegion.put("north", new BackupStatus(1, Map.of(), Instant.EPOCH));
-            sendResponse(exchange, 200, "north-1");
-        });
-
-        assertThat(writeBackup()
-                        .findArchive("north", LogKind.CONTROL)
-                        .orElseThrow()
-                        .unreachedSince())
-                .isEqualTo(Instant.EPOCH);
-    }
-
-    @Test
-    void keepsTheBackupIfEarlierReadingsAreForwardedDuringEveryPass() throws IOException {
-        var oldestIndex = new AtomicLong();
-        statusesByRegion.put("south", new BackupStatus(1000, Map.of("north", 0L), null));
-        snapshotHandlers.put("south-1", exchange -> {
-            statusesByRegion.put("south", new BackupStatus(1000, Map.of("north", oldestIndex.incrementAndGet()), null));
-            sendResponse(exchange, 200, "south-1");
-        });
-
-        assertThatThrownBy(this::writeBackup).hasMessageContaining("gridshed_readings_outbox_bytes");
-
-        assertThat(BackupManifest.readManifest(directory.resolve("backup")).listSites())
-                .containsExactlyElementsOf(REGIONS);
     }
 
     @Test

@@ -18,12 +18,15 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Loses and restores a cell, then the center, then everything, always from the same backup. */
+/** Restores a cell and then the center from the archive, and then everything from an earlier backup. */
 class BackupEndToEndTest {
     private static final String HEADER = "device_id,region,device_type,rated_kw\n";
 
@@ -48,7 +51,10 @@ class BackupEndToEndTest {
             String revokedCredentials = rotateKey("early");
             rotateKey("early");
             cluster.runForJson("device exempt early --reason later");
-            String lostHash = publishResult("lost", "north");
+            cluster.runForJson(
+                    "event create --target-mw 1 --duration 1h --confirm --region north --event-id tomorrow --start",
+                    Instant.now().plus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS));
+            String latestHash = publishResult("latest", "north");
             cluster.runForJson("results change-method restated --method average_10 --reason tariff --confirm");
 
             assertThat(backup.resolve("center.center.zip.enc"))
@@ -56,7 +62,7 @@ class BackupEndToEndTest {
                     .doesNotContain("moved");
             assertThat(cluster.runCli("secret rotate-backup").exitStatus()).isZero();
             checkRefusals();
-            restoreCell(savedHash, lostHash);
+            restoreCell(savedHash, latestHash);
             restoreCenter();
             restoreEverything(savedHash);
             assertThat(rotateKey("early")).isNotEqualTo(revokedCredentials);
@@ -65,7 +71,13 @@ class BackupEndToEndTest {
 
     private void checkRefusals() throws IOException {
         assertThat(cluster.runCli("backup create", backup).err()).contains("already exists");
-        assertThat(cluster.runCli("backup restore --site north", backup).err()).contains("nodes=[north-1] are running");
+        assertThat(cluster.runCli("backup restore --ignore-archive --site north", backup)
+                        .err())
+                .contains("together");
+        assertThat(cluster.runCli("archive restore --site north").err()).contains("nodes=[north-1] are running");
+        assertThat(cluster.runForJson("archive status --verify").findValuesAsText("state"))
+                .hasSize(5)
+                .containsOnly("current");
         Path damaged = directory.resolve("damaged");
         DurableFiles.linkTree(backup, damaged);
         assertThat(Main.createCommandLine()
@@ -74,18 +86,17 @@ class BackupEndToEndTest {
                 .isZero();
         Files.delete(damaged.resolve("north.readings.zip.enc"));
         Files.writeString(damaged.resolve("north.readings.zip.enc"), "truncated");
-        eraseSite("north");
-
-        assertThat(cluster.runCli("backup restore --site north", damaged).err())
-                .contains("north.readings.zip.enc is missing, or does not match");
-        assertThat(cluster.directory.getNodeDirectory("north-1")).doesNotExist();
     }
 
-    private void restoreCell(String savedHash, String lostHash) throws IOException {
+    private void restoreCell(String savedHash, String latestHash) throws IOException {
         long previousEpoch =
                 cluster.runForJson("device show moved").findValue("epoch").asLong();
-        restoreSites("north");
-        rebuildRegion("north");
+        eraseSite("north");
+        startRestoredSites(cluster.runCli("archive restore --site north").exitStatus(), "north");
+        rebuildRegion("north", List.of("tomorrow"));
+        assertThat(cluster.runCli("event status tomorrow").out())
+                .contains("scheduled")
+                .doesNotContain("cancelled");
 
         assertThat(getRegion("north").get("epoch").asLong()).isGreaterThan(previousEpoch);
         assertThat(getRegion("north").get("device_count").asInt()).isEqualTo(2);
@@ -94,16 +105,12 @@ class BackupEndToEndTest {
                         .exitStatus())
                 .isZero();
         assertThat(requestResult("saved")).isEqualTo(savedHash);
-        assertThat(cluster.runCli("results request lost").err()).contains("lost version=1 of event_id=lost");
-        assertThat(cluster.runForJson("results show lost").findValuesAsText("hash"))
-                .contains(lostHash);
+        assertThat(requestResult("latest")).isEqualTo(latestHash);
         assertThat(cluster.runForJson("results request unpublished")
                         .at("/regions/0/manifest/version")
                         .asInt())
-                .isGreaterThan(1_000_000);
-        assertThat(cluster.runCli("results export lost --output", directory.resolve("export-lost"))
-                        .err())
-                .contains("has lost the rows");
+                .isEqualTo(1);
+        cluster.runForJson("results export latest --output", directory.resolve("export-latest"));
     }
 
     private void restoreCenter() throws IOException {
@@ -112,10 +119,10 @@ class BackupEndToEndTest {
                 directory.resolve("later.token"), token.get("token").asText());
         JsonNode lostAuditLog = cluster.runForJson("audit list");
         eraseSite("center");
-        restoreSites("center");
+        startRestoredSites(cluster.runCli("archive restore --site center").exitStatus(), "center");
         cluster.awaitRegions();
         checkAuditSequencesAreNew(lostAuditLog);
-        checkResultVersionIsNew();
+        checkResultVersionIsKept();
 
         assertThat(cluster.runForJson("exemption list").findValuesAsText("reason"))
                 .containsExactly("later");
@@ -123,7 +130,7 @@ class BackupEndToEndTest {
                 .isEqualTo("south");
         cluster.runForJson("token revoke", token.get("token_id").asText());
         assertThat(cluster.runCli("event list --token-file", tokenFile).err()).contains("revoked");
-        cluster.runForJson("token revoke t-0123456789abcdef");
+
         assertThat(cluster.runForJson("token list").findValuesAsText("principal"))
                 .containsExactly("admin", "later");
         cluster.runForJson("device exempt late --reason after-restore");
@@ -140,10 +147,10 @@ class BackupEndToEndTest {
                 .doesNotContainAnyElementsOf(lostAuditLog.findValuesAsText("sequence"));
     }
 
-    /** The center had listed version 2 of this event, which the backup lacks. */
-    private void checkResultVersionIsNew() throws IOException {
+    /** The center had listed version 2 of this event. */
+    private void checkResultVersionIsKept() throws IOException {
         JsonNode version = cluster.runForJson("results request restated");
-        assertThat(version.at("/event/manifest/version").asInt()).isGreaterThan(2);
+        assertThat(version.at("/event/manifest/version").asInt()).isEqualTo(2);
         assertThat(cluster.runCli("results diff restated").err()).startsWith("Version 1 to ");
         Path export = directory.resolve("export-2");
         cluster.runForJson("results export restated --output", export);
@@ -168,17 +175,24 @@ class BackupEndToEndTest {
         for (String site : cluster.config.getSiteNames()) {
             eraseSite(site);
         }
-        restoreSites("center", "north", "south");
-        rebuildRegion("north");
-        rebuildRegion("south");
+
+        assertThat(cluster.runCli("backup restore --ignore-archive", directory.resolve("damaged"))
+                        .err())
+                .contains("north.readings.zip.enc is missing, or does not match");
+        assertThat(cluster.directory.getNodeDirectory("north-1")).doesNotExist();
+        startRestoredSites(
+                cluster.runCli("backup restore --ignore-archive", backup).exitStatus(), "center", "north", "south");
+        rebuildRegion("north", List.of());
+        rebuildRegion("south", List.of());
 
         assertThat(getRegion("north").get("epoch").asLong()).isGreaterThan(previousEpoch);
         assertThat(cluster.runCli("audit list").out()).contains("create_event", "restore_backup");
+        cluster.runForJson("token revoke t-0123456789abcdef");
         assertThat(cluster.runCli("audit verify").exitStatus()).isZero();
         assertThat(requestResult("saved")).isEqualTo(savedHash);
     }
 
-    private void rebuildRegion(String region) throws IOException {
+    private void rebuildRegion(String region, List<String> scheduledEventIds) throws IOException {
         await().atMost(InProcessCluster.TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> getRegion(region).get("state").asText().equals("needs_rebuild"));
@@ -187,7 +201,11 @@ class BackupEndToEndTest {
                 .isEqualTo(1);
         assertThat(cluster.runCli("region rebuild --old-nodes-retired", region).out())
                 .contains("--exemptions-reconciled");
-        cluster.runForJson("region rebuild --old-nodes-retired --exemptions-reconciled", region);
+        String rebuild = "region rebuild --old-nodes-retired --exemptions-reconciled";
+        if (!scheduledEventIds.isEmpty()) {
+            assertThat(cluster.runCli(rebuild, region).out()).contains("event_ids=" + scheduledEventIds);
+        }
+        cluster.runForJson(scheduledEventIds.isEmpty() ? rebuild : rebuild + " --scheduled-events keep", region);
         await().atMost(InProcessCluster.TIMEOUT)
                 .until(() -> getRegion(region).get("state").asText().equals("ready"));
     }
@@ -204,9 +222,8 @@ class BackupEndToEndTest {
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory(site + "-1"));
     }
 
-    private void restoreSites(String... sites) throws IOException {
-        var output = cluster.runCli("backup restore --site", String.join(",", sites), backup);
-        assertThat(output.exitStatus()).as(output.err()).isZero();
+    private void startRestoredSites(int exitStatus, String... sites) throws IOException {
+        assertThat(exitStatus).isZero();
         for (String site : sites) {
             if (!site.equals("center")) {
                 checkGatewayHasNoBarrier(site);
@@ -225,7 +242,7 @@ class BackupEndToEndTest {
             assertThat(control.startReadBarrier())
                     .failsWithin(InProcessCluster.TIMEOUT)
                     .withThrowableThat()
-                    .withMessageContaining("restored from a backup");
+                    .withMessageContaining("was restored");
         }
     }
 

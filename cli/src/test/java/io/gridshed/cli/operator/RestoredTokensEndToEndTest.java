@@ -18,7 +18,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tokens that were issued or revoked after the backup. */
+/** Tokens that were issued or revoked right before the loss of a site. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RestoredTokensEndToEndTest {
@@ -26,11 +26,9 @@ class RestoredTokensEndToEndTest {
     private InProcessCluster cluster;
 
     @BeforeAll
-    void createBackup(@TempDir Path temporaryDirectory) throws IOException {
+    void startCluster(@TempDir Path temporaryDirectory) throws IOException {
         directory = temporaryDirectory;
         cluster = new InProcessCluster(directory.resolve("cluster"));
-        assertThat(cluster.runCli("backup create", directory.resolve("backup")).exitStatus())
-                .isZero();
     }
 
     @AfterAll
@@ -80,7 +78,7 @@ class RestoredTokensEndToEndTest {
     private void restoreSite(String site) throws IOException {
         cluster.stopSite(site);
         DurableFiles.deleteTree(cluster.directory.getNodeDirectory(site + "-1"));
-        var output = cluster.runCli("backup restore --site", site, directory.resolve("backup"));
+        var output = cluster.runCli("archive restore --site", site);
         checkState(output.exitStatus() == 0, "The restore failed: %s", output.err());
         cluster.startSite(site);
     }

@@ -80,7 +80,7 @@ class ReleasedDataTest {
     void restoresBackup() throws Exception {
         DurableFiles.deleteTree(fixture.getDataDirectory().resolve("nodes"));
 
-        runCommand("backup restore --site center,north,south", directory.resolve("backup"));
+        runCommand("backup restore --ignore-archive", directory.resolve("backup"));
 
         try (var cluster = fixture.startRestoredCluster()) {
             assertRecordedResponses("backup-results");

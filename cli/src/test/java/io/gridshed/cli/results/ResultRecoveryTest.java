@@ -11,7 +11,6 @@ import io.gridshed.cli.results.SimulatedRegion.Reading;
 import io.gridshed.cli.results.Statement.Cause;
 import io.gridshed.cli.results.Statement.Omission;
 import io.gridshed.client.format.Mappers;
-import io.gridshed.core.center.VersionNumbers;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import java.io.IOException;
@@ -34,7 +33,7 @@ class ResultRecoveryTest extends OneRegionFixture {
         ResultVersion restated = publishCorrection(100);
 
         RegionalManifest manifest = restated.listRegionalManifests().getFirst();
-        assertThat(manifest.version()).isEqualTo(VersionNumbers.computeMinVersion(north.getRegionTimeMillis()));
+        assertThat(manifest.version()).isEqualTo(SimulatedRegion.MIN_VERSION_AFTER_LOSS);
         assertThat(manifest.previousHash())
                 .isEqualTo(listed.regions().getFirst().hash());
         assertThat(cluster.runResultsCommand("diff", "E1").getSuccessfulOutput())

@@ -291,26 +291,6 @@ class ResultVersionsTest {
     }
 
     @Test
-    void publishesNoVersionByItselfInAnIsolatedCell() throws IOException {
-        startCluster("north");
-        north.isIsolated = true;
-        cluster.runEvent(ResultCluster.createReadings());
-        north.advanceTime(Duration.ofDays(1));
-
-        // A pass checks each event at most twice.
-        int checkCount = north.isolationCheckCount.get();
-        await().atMost(Duration.ofMinutes(1))
-                .until(() ->
-                        north.isolationCheckCount.get() > checkCount + 2 || north.store.isPinned(0, Long.MAX_VALUE));
-
-        assertThat(north.store.isPinned(0, Long.MAX_VALUE))
-                .as("has the inputs of a version")
-                .isFalse();
-        north.isIsolated = false;
-        waitForVersionCount(1);
-    }
-
-    @Test
     void restatesAResultAfterAnUnconfirmedClockWasPastEvidenceRetention() throws IOException {
         startCluster("north");
         cluster.runEvent(ResultCluster.createReadings());

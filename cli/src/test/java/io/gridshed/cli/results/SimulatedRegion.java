@@ -2,7 +2,6 @@ package io.gridshed.cli.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridshed.core.center.VersionNumbers;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -26,11 +25,13 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.SetEpoch;
+import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TimePeriod;
-import io.gridshed.core.results.LostResults;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.region.readings.ReadingsStateMachine;
@@ -38,12 +39,12 @@ import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.InMemoryLog;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A region with the real control and result state machines, hourly readings in memory, and a simulated clock. */
 final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
+    static final int MIN_VERSION_AFTER_LOSS = 200_000_000;
     /** A Friday at 16:00 in UTC, the region's time zone. */
     static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
 
@@ -99,8 +101,6 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     private final RegionStateMachine state = new RegionStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
     volatile boolean isClockConfirmed = true;
-    volatile boolean isIsolated;
-    final AtomicInteger isolationCheckCount = new AtomicInteger();
     private volatile long nowMillis = START.toEpochMilli();
     private final Set<Long> expiredStartMillis = ConcurrentHashMap.newKeySet();
     private long centerSequence;
@@ -186,13 +186,32 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
         applyEntry(entry -> entry.setInitializeCellId(name));
     }
 
-    /** Applies the changes of a rebuild by a center that knows {@code eventIds} and lists {@code listedResults}. */
+    /** Gives the cell the state that an earlier release's rebuild leaves, with a center that knows {@code eventIds} and lists {@code listedResults}. */
     void finishRebuild(List<String> eventIds, List<RegionalManifest> listedResults) {
         FinishRebuild.Builder finish = FinishRebuild.newBuilder();
-        EarlierResults.Builder earlier =
-                finish.getEarlierResultsBuilder().setMinVersion(VersionNumbers.computeMinVersion(nowMillis));
+        EarlierResults.Builder earlier = EarlierResults.newBuilder().setMinVersion(MIN_VERSION_AFTER_LOSS);
         eventIds.forEach(eventId -> earlier.putListedPeriods(eventId, TimePeriod.getDefaultInstance()));
-        earlier.mergeFrom(LostResults.describeListedResults(listedResults));
+        for (RegionalManifest manifest : listedResults) {
+            VerificationParameters parameters = manifest.parameters();
+            IntervalRange measured = parameters.computeMeasuredRange();
+            earlier.putListedPeriods(
+                    manifest.eventId(),
+                    TimePeriod.newBuilder()
+                            .setStartMillis(parameters
+                                    .computeIntervalStart(measured.start())
+                                    .toEpochMilli())
+                            .setEndMillis(parameters
+                                    .computeIntervalStart(measured.end() - parameters.countReboundIntervals())
+                                    .toEpochMilli())
+                            .build());
+        }
+        List<SnapshotPart> parts = new ArrayList<>(state.captureSnapshot().toList());
+        parts.set(
+                0,
+                SnapshotPart.newBuilder()
+                        .setHeader(parts.getFirst().getHeader().toBuilder().setEarlierResults(earlier))
+                        .build());
+        state.restoreSnapshot(parts.iterator());
         listedResults.forEach(manifest -> finish.putListedResultVersions(manifest.eventId(), manifest.version()));
         applyChange(change -> change.setSetEpoch(
                 SetEpoch.newBuilder().setCellId(name).setEpoch(2).setIsRebuild(true)));
@@ -318,11 +337,5 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     private static RoaringBitmap createBitmap(List<Integer> deviceIndexes) {
         return RoaringBitmap.bitmapOf(
                 deviceIndexes.stream().mapToInt(Integer::intValue).toArray());
-    }
-
-    @Override
-    public boolean isIsolated() {
-        isolationCheckCount.incrementAndGet();
-        return isIsolated;
     }
 }

@@ -89,7 +89,7 @@ public final class AuditLog {
         String previousHash = records.isEmpty() ? "" : records.getLast().getHash();
         records.appendRecord(
                 record.setHash(computeHash(previousHash, record.build())).build());
-        hasRestore |= record.getAction().equals(CenterState.RESTORE_ACTION);
+        hasRestore |= record.getAction().equals(CenterRecovery.BACKUP_ACTION);
         if (!record.getSite().equals(CenterState.CENTER_SITE)) {
             regionalActions.add(ActionKey.fromRecord(record));
         }

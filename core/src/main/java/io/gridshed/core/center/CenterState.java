@@ -10,9 +10,7 @@ import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventDelivered;
-import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.EventsFinished;
-import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.OutboxItemDelivered;
 import io.gridshed.core.center.proto.RecordRollback;
@@ -23,17 +21,12 @@ import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
-import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -46,7 +39,6 @@ public final class CenterState {
     public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, 5);
     public static final String CENTER_SITE = "center";
 
-    static final String RESTORE_ACTION = "restore_backup";
     private static final byte[] NO_RESULT = {};
 
     private final ResultVersionChains resultVersions;
@@ -66,6 +58,8 @@ public final class CenterState {
 
     /** The earliest that the present time can be, for the entry that is being applied. It decides what is over. */
     private long earliestMillis;
+
+    private boolean wasLastEntryGated;
 
     private final RestrictionTable restrictions;
     private final FormerRegions formerRegions = new FormerRegions(directory, outbox);
@@ -143,6 +137,18 @@ public final class CenterState {
 
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
+        long previousEpoch = cells.getLastEpoch();
+        byte[] result = applyContent(entry);
+        wasLastEntryGated = GatedEntries.isGatedEntry(entry) || cells.getLastEpoch() != previousEpoch;
+        return result;
+    }
+
+    /** Returns whether the last applied entry is one of the {@link GatedEntries}, or has drawn an epoch. */
+    public boolean wasLastEntryGated() {
+        return wasLastEntryGated;
+    }
+
+    private byte[] applyContent(CenterEntry entry) {
         FORMAT.checkVersion(entry.getFormatVersion());
         entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
@@ -239,29 +245,10 @@ public final class CenterState {
         }
     }
 
-    /**
-     * Brings the state of a backup up to date with the regions' cells, before a new log starts from it.
-     *
-     * @param cellStates by region: the present state of each surviving cell, and the backup of each lost one
-     * @param lostRegions the regions whose state is a backup
-     * @param nowMillis the present time, from which the new epochs, sequences and result versions derive
-     */
-    public void recoverFromCells(
-            Map<String, RegionStateMachine> cellStates, Set<String> lostRegions, long nowMillis, String auditDetail) {
-        cellStates.keySet().forEach(this::addRegion);
-        new CenterRecovery(
-                        this,
-                        new DeviceRecovery(
-                                directory, outbox, enrollment, transfers, formerRegions, resender, nowMillis),
-                        nowMillis)
-                .mergeCells(cellStates, lostRegions);
-        auditLog.appendRecord(AuditRecord.newBuilder()
-                .setSequence(nowMillis)
-                .setTimeMillis(nowMillis)
-                .setSite(CENTER_SITE)
-                .setPrincipal(CenterRecovery.PRINCIPAL)
-                .setAction(RESTORE_ACTION)
-                .setDetail(auditDetail));
+    /** Completes a restored state from the regions' cells, before a new log starts from it. */
+    public void recoverFromCells(CenterRecovery.Inputs inputs) {
+        inputs.cells().keySet().forEach(this::addRegion);
+        new CenterRecovery(this, inputs).mergeCells();
     }
 
     /** Returns whether this state has ever been restored from a backup. */
@@ -269,15 +256,8 @@ public final class CenterState {
         return auditLog.containsRestore();
     }
 
-    /** Returns false while the decision on {@code requestId} waits in the outbox of every region. */
-    public boolean isDecisionCopied(String requestId) {
-        return !outbox.findPendingRegions(requestId).containsAll(cells.getRegions());
-    }
-
     void recoverDecision(Decision decision) {
-        if (findDecision(decision.getRequestId()).isEmpty()) {
-            decisions.putRecord(decision);
-        }
+        decisions.putRecord(decision);
     }
 
     private Decision decideOnce(OperatorRequest request, long nowMillis) {
@@ -306,8 +286,7 @@ public final class CenterState {
                 || request.getOperationCase() != OperatorRequest.OperationCase.OPERATION_NOT_SET) {
             decisions.putRecord(decision);
         }
-        List<OpenAdrObject> changedObjects = openAdr.drainChangedObjects();
-        new RecoveryRecords(this, nowMillis).sendRecords(request, decision, changedObjects);
+
         auditLog.appendRecord(AuditRecord.newBuilder()
                 .setTimeMillis(nowMillis)
                 .setSite(CENTER_SITE)
@@ -380,42 +359,26 @@ public final class CenterState {
         }
         cells.assignCell(cell, /* isRebuild= */ true);
 
-        outbox.removeItems(region, item -> item.getChange().hasFinishRebuild());
+        outbox.removeItems(
+                region,
+                item -> item.getChange().hasFinishRebuild() || item.getChange().hasRestoreEvents());
         policies.sendAllPolicies(region);
         resender.sendAllDevices(region, nowMillis);
         restrictions.sendAllRestrictions(region);
-        FinishRebuild.Builder finish = FinishRebuild.newBuilder()
-                .putAllListedResultVersions(cell.getListedResultVersionsMap())
-                .putAllClosedEvents(EventReconciliation.findClosedEvents(events, region, nowMillis));
-        finish.putAllPastEvents(EventReconciliation.findPastEvents(events, region, nowMillis));
-        if (cell.hasEarlierResults()) {
-            finish.setEarlierResults(describeEarlierResults(cell, nowMillis));
-        }
-        outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
-        new RecoveryRecords(this, nowMillis).sendCurrentRecords(region);
-        formerRegions.sendAllRedirects(region, requestId);
         events.recordLostCell(region);
+        if (cell.getCancelsEvents()) {
+            events.closeShares(region, nowMillis);
+        }
+        EventReconciliation.listRestoredEvents(events, region, nowMillis)
+                .forEach(part ->
+                        outbox.addChange(region, "", RegistryChange.newBuilder().setRestoreEvents(part)));
+        FinishRebuild.Builder finish =
+                FinishRebuild.newBuilder().putAllListedResultVersions(cell.getListedResultVersionsMap());
+        outbox.addChange(region, requestId, RegistryChange.newBuilder().setFinishRebuild(finish));
+
+        formerRegions.sendAllRedirects(region, requestId);
         events.resetDeliveries(region, nowMillis);
         return Decisions.acceptForRegions(List.of(region));
-    }
-
-    /** A cut-off cell publishes versions that the center never sees, so every event of the region is included. */
-    private EarlierResults describeEarlierResults(CellIdentity cell, long nowMillis) {
-        EarlierResults.Builder results =
-                EarlierResults.newBuilder().setMinVersion(VersionNumbers.computeMinVersion(nowMillis));
-        for (EventRecord event : events.listEvents()) {
-            if (event.containsShares(cell.getRegion())) {
-                results.putListedPeriods(event.getEventId(), TimePeriod.getDefaultInstance());
-                results.putPlannedPeriods(
-                        event.getEventId(),
-                        TimePeriod.newBuilder()
-                                .setStartMillis(event.getStartMillis())
-                                .setEndMillis(event.getEndMillis())
-                                .build());
-            }
-        }
-        return results.putAllListedPeriods(cell.getEarlierResults().getListedPeriodsMap())
-                .build();
     }
 
     private void recordEventDelivery(EventDelivered delivery, long nowMillis) {

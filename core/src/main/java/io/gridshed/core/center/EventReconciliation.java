@@ -2,8 +2,9 @@ package io.gridshed.core.center;
 
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.format.MessageLists;
 import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.PastEvent;
+import io.gridshed.core.region.proto.RestoreEvents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,7 @@ import java.util.TreeMap;
 
 /** Computes the event messages that bring a cell to the center's state. */
 public final class EventReconciliation {
-    /** Bounds the size of one message. The newest events are those that a backup may lack. */
-    private static final int MAX_PAST_EVENT_COUNT = 2000;
+    private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     private EventReconciliation() {}
 
@@ -71,42 +71,26 @@ public final class EventReconciliation {
                 .toList();
     }
 
-    /** Returns the {@code past_events} of a {@code FinishRebuild}, which the center would otherwise never deliver again. */
-    static Map<String, PastEvent> findPastEvents(EventTable events, String region, long nowMillis) {
-        Map<String, PastEvent> pastEvents = new TreeMap<>();
-        for (EventRecord event : events.listEvents().reversed()) {
-            Share share = event.getSharesMap().get(region);
-            if (share != null
-                    && pastEvents.size() < MAX_PAST_EVENT_COUNT
-                    && (event.getIsCancelled() || event.getEndMillis() <= nowMillis || EventTable.isClosed(share))) {
-                pastEvents.put(
-                        event.getEventId(),
-                        PastEvent.newBuilder()
-                                .setSpec(EventTable.createSpec(event, share))
-                                .setCancelMillis(event.getCancelMillis())
-                                .build());
-            }
-        }
-        return pastEvents;
-    }
-
-    /**
-     * Returns the {@code closed_events} of a {@code FinishRebuild}. They stand in for the tombstones of the lost cell, against
-     * a pending amend and for a later restore of the center.
-     */
-    static Map<String, Boolean> findClosedEvents(EventTable events, String region, long nowMillis) {
-        Map<String, Boolean> closedEvents = new TreeMap<>();
+    /** Returns the newest revisions of the events that a restored cell may lack, or that a delayed amend could revive. */
+    static List<RestoreEvents> listRestoredEvents(EventTable events, String region, long nowMillis) {
+        List<RestoreEvents> singles = new ArrayList<>();
         for (EventRecord event : events.listEvents()) {
             Share share = event.getSharesMap().get(region);
-            if (share != null
-                    && nowMillis < event.getEndMillis() + EventTable.MAX_DURATION_MILLIS
-                    && (event.getIsCancelled()
-                            || EventTable.isClosed(share)
-                            || share.getIsFinished()
-                            || (event.getEndMillis() <= nowMillis && !EventTable.isUndelivered(share)))) {
-                closedEvents.put(event.getEventId(), event.getIsCancelled());
+            if (share != null && nowMillis < event.getEndMillis() + EventTable.MAX_DURATION_MILLIS) {
+                boolean isClosed = event.getIsCancelled()
+                        || EventTable.isClosed(share)
+                        || (event.getEndMillis() <= nowMillis && !EventTable.isUndelivered(share));
+                EventSpec spec = EventTable.createSpec(event, share);
+                RestoreEvents.Builder single = RestoreEvents.newBuilder();
+                singles.add((isClosed ? single.addClosedEvents(spec) : single.addOpenEvents(spec)).build());
             }
         }
-        return closedEvents;
+        return MessageLists.partitionBySize(singles, MAX_MESSAGE_BYTES).stream()
+                .map(part -> {
+                    RestoreEvents.Builder merged = RestoreEvents.newBuilder();
+                    part.forEach(merged::mergeFrom);
+                    return merged.build();
+                })
+                .toList();
     }
 }

@@ -378,20 +378,6 @@ public final class EventTable {
         }
     }
 
-    /** The restore of a cell closes its shares, so their recovered revisions may be ones that the lost cell applied. */
-    void recordLostRevisions(String region) {
-        for (EventRecord event : listEvents()) {
-            updateShare(
-                    event.getEventId(),
-                    region,
-                    share -> share.getIsCancelledLocally() && isUndelivered(share)
-                            ? share.toBuilder()
-                                    .setLostCellRevision(share.getRevision())
-                                    .build()
-                            : share);
-        }
-    }
-
     /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */
     void resetDeliveries(String region, long nowMillis) {
         for (EventRecord event : listEvents()) {

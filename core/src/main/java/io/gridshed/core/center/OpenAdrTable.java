@@ -11,7 +11,6 @@ import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,6 @@ public final class OpenAdrTable {
     private final EventTable events;
 
     /** What the present request has changed. */
-    private final List<OpenAdrObject> changedObjects = new ArrayList<>();
-
     OpenAdrTable(EventTable events) {
         this.events = events;
     }
@@ -50,7 +47,7 @@ public final class OpenAdrTable {
         if (decision.hasRefusal()) {
             return decision;
         }
-        changeObject(change.getObject());
+        putObject(change.getObject());
         Decision.Builder result = decision.toBuilder();
         for (String eventId : change.getCancelledEventIdsList()) {
             events.findEvent(eventId)
@@ -88,7 +85,7 @@ public final class OpenAdrTable {
                         .setIsCancelledByOperator(true)
                         .setHasEndedBeforeCancel(hasEnded)
                         .setRevision(link.getRevision() + (hasEnded ? 0 : 1));
-                changeObject(successor.build());
+                putObject(successor.build());
             }
         }
         return decision;
@@ -125,18 +122,6 @@ public final class OpenAdrTable {
                     0));
         }
         return events.amendEvent(pause.addAllSteps(laterSteps).build(), nowMillis, earliestMillis);
-    }
-
-    private void changeObject(OpenAdrObject object) {
-        putObject(object);
-        changedObjects.add(object);
-    }
-
-    /** Returns the objects that requests have changed since the last call, deleted ones included. */
-    List<OpenAdrObject> drainChangedObjects() {
-        List<OpenAdrObject> drained = List.copyOf(changedObjects);
-        changedObjects.clear();
-        return drained;
     }
 
     List<OpenAdrObject> listAllObjects() {

@@ -13,7 +13,6 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
-import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.TransferRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -67,7 +66,7 @@ public final class Outbox {
         return collectBatch(getItems(region).tailMap(afterSequence, false).values());
     }
 
-    /** Returns the exemptions and revocations of {@code region} that follow {@code afterSequence} and fit in one message. */
+    /** Returns the restrictions and revocations of {@code region} that follow {@code afterSequence} and fit in one message. */
     public List<OutboxItem> listUrgentItems(String region, long afterSequence) {
         return collectBatch(
                 Iterables.filter(getItems(region).tailMap(afterSequence, false).values(), Outbox::isUrgent));
@@ -75,10 +74,7 @@ public final class Outbox {
 
     private static boolean isUrgent(OutboxItem item) {
         RegistryChange change = item.getChange();
-        return !item.getRequestId().isEmpty()
-                && (change.hasRevokeTokens()
-                        || (change.hasAddRestriction()
-                                && change.getAddRestriction().getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION));
+        return !item.getRequestId().isEmpty() && (change.hasRevokeTokens() || change.hasAddRestriction());
     }
 
     private static List<OutboxItem> collectBatch(Iterable<OutboxItem> items) {
@@ -100,22 +96,10 @@ public final class Outbox {
     }
 
     /** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
-    public int countItems(Collection<String> regions, long maxSequence) {
+    public int countChanges(Collection<String> regions, long maxSequence) {
         return regions.stream()
                 .mapToInt(region -> getItems(region).headMap(maxSequence, true).size())
                 .sum();
-    }
-
-    /** Like {@link #countItems}, but without recovery records, which have no effect in a region. */
-    public int countChanges(Collection<String> regions, long maxSequence) {
-        return regions.stream()
-                .mapToInt(region -> (int) streamChanges(region, maxSequence).count())
-                .sum();
-    }
-
-    private Stream<OutboxItem> streamChanges(String region, long maxSequence) {
-        return getItems(region).headMap(maxSequence, true).values().stream()
-                .filter(item -> !item.getChange().hasStoreRecoveryRecord());
     }
 
     /** Returns the number of items of all regions that enroll devices. */
@@ -128,12 +112,12 @@ public final class Outbox {
 
     /**
      * Returns a number that falls whenever one of {@code regions} confirms an item up to {@code maxSequence}, and is 0 once
-     * only recovery records remain. Unlike {@link #countChanges}, it reads only up to the first change of each region.
+     * none remains. Unlike {@link #countChanges}, it reads only the first item of each region.
      */
     public long computeBacklog(Collection<String> regions, long maxSequence) {
         return regions.stream()
-                .filter(region -> streamChanges(region, maxSequence).findAny().isPresent())
                 .flatMap(region -> findNextItem(region, 0).stream())
+                .filter(item -> item.getSequence() <= maxSequence)
                 .mapToLong(item -> maxSequence - item.getSequence() + 1)
                 .sum();
     }

@@ -5,17 +5,13 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.DeviceField;
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.IdLists;
 import io.gridshed.core.format.Bitmaps;
-import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -123,20 +119,6 @@ public final class RestrictionTable {
         }
     }
 
-    /** Makes a known restriction cover {@code deviceIds} too, and tells the regions of those that it did not cover. */
-    void extendRestriction(String restrictionId, Collection<String> deviceIds) {
-        findRestriction(restrictionId).filter(record -> !record.getIsRemoved()).ifPresent(record -> {
-            RoaringBitmap added =
-                    RoaringBitmap.andNot(directory.findDevices(deviceIds), coverage.findCoveredDevices(restrictionId));
-            coverage.retainDevices(restrictionId, added);
-            Restriction summary = record.getRestriction().toBuilder()
-                    .clearHomeIds()
-                    .clearDeviceIds()
-                    .build();
-            cells.getRegions().forEach(region -> sendRestriction(summary, added, region, ""));
-        });
-    }
-
     /** Every region gets the removal, because a moved device may have carried the restriction there. */
     Decision removeRestriction(String requestId, String restrictionId) {
         RestrictionRecord record = findRestriction(restrictionId).orElse(null);
@@ -195,35 +177,6 @@ public final class RestrictionTable {
         }
         if (!findRestriction(restrictionId).orElseThrow().getIsRemoved()) {
             removeRestriction("", restrictionId);
-        }
-    }
-
-    /** Sends a restriction as it is now, unless it is removed, to a region that may have it already. */
-    void resendRestriction(String restrictionId, String region, String requestId) {
-        findRestriction(restrictionId)
-                .filter(record -> !record.getIsRemoved())
-                .ifPresent(record -> sendRestriction(
-                        record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, requestId));
-    }
-
-    /**
-     * Sends each restriction in force that {@code cell} lacks for one of its devices. A removal at the region's own API may
-     * have been lost with an earlier cell. One that was not lost takes effect again at its merge.
-     */
-    void resendMissingRestrictions(String region, RegionStateMachine cell, long nowMillis) {
-        DeviceRegistry registry = cell.getRegistry();
-        for (RestrictionRecord record : listRestrictions()) {
-            String restrictionId = record.getRestriction().getRestrictionId();
-            long endMillis = record.getRestriction().getEndMillis();
-            RoaringBitmap restricted = cell.findRestrictedDevices(restrictionId).orElseGet(RoaringBitmap::new);
-            if ((endMillis == 0 || nowMillis < endMillis)
-                    && coverage.findCoveredDevices(restrictionId).stream()
-                            .map(index -> registry.findDeviceIndex(directory.getDeviceId(index)))
-                            .anyMatch(deviceIndex -> deviceIndex != DeviceIdTable.NOT_FOUND
-                                    && registry.isOwned(deviceIndex)
-                                    && !restricted.contains(deviceIndex))) {
-                resendRestriction(restrictionId, region, "");
-            }
         }
     }
 

@@ -1,13 +1,11 @@
 package io.gridshed.core.region;
 
-import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.EventPhase;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Cancels events as of a time that precedes their last entries, because those entries have a wrong time or reached no
- * device. It appends a revision and rewrites none, so published results keep their inputs.
+ * Cancels events as of a time that precedes their last entries, because those entries have a wrong time.
+ * It appends a revision and rewrites none, so published results keep their inputs.
  */
 final class BackdatedCancel {
     private final RegionData data;
@@ -22,14 +20,6 @@ final class BackdatedCancel {
                 .filter(event -> event.getLastHardEndMillis() > cancelMillis && !event.wasFinishedBy(cancelMillis))
                 .map(RegionEvent::getEventId)
                 .toList();
-    }
-
-    /** Returns the time of the last entry before {@code limitMillis} that concerned an event, or 0. */
-    static long findLastEntryMillis(List<RegionEvent> events, long limitMillis) {
-        return events.stream()
-                .flatMap(BackdatedCancel::streamEntryMillis)
-                .filter(timeMillis -> timeMillis < limitMillis)
-                .reduce(0L, Math::max);
     }
 
     List<String> getEventIds() {
@@ -53,11 +43,5 @@ final class BackdatedCancel {
                     earlierCancelMillis == 0 ? cancelMillis : Math.min(earlierCancelMillis, cancelMillis),
                     /* isCancelledLocally= */ true)));
         }
-    }
-
-    private static Stream<Long> streamEntryMillis(RegionEvent event) {
-        return Streams.concat(
-                event.revisions().stream().map(EventRevision::timeMillis),
-                event.changes().stream().map(AssignmentChange::timeMillis));
     }
 }

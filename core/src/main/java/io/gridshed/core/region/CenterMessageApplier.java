@@ -2,7 +2,6 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
-import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.Rejection;
 
@@ -42,18 +41,8 @@ final class CenterMessageApplier {
         if (entry.hasRegistryChange()) {
             return new RegistryChangeApplier(data, context).applyChange(entry.getRegistryChange());
         }
-        applyEvent(entry.getEventSpec().toBuilder().clearFence().build());
+        new EventLifecycle(data, context)
+                .deliverSpec(entry.getEventSpec().toBuilder().clearFence().build());
         return context.createResult().build();
-    }
-
-    private void applyEvent(EventSpec spec) {
-        var lifecycle = new EventLifecycle(data, context);
-        if (!spec.getIsCancelled() && data.getHeader().containsClosedEvents(spec.getEventId())) {
-            // An amend that was still undelivered when the previous cell cancelled the event.
-            lifecycle.cancelEvent(
-                    spec.toBuilder().setIsCancelled(true).clearRevision().build(), true);
-        } else {
-            lifecycle.deliverSpec(spec);
-        }
     }
 }

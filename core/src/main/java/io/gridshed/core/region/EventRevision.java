@@ -17,7 +17,7 @@ public record EventRevision(
         long cancelMillis,
         boolean isCancelledLocally) {
     /** Returns whether the event accepts rounds, or is in a gap after which it can resume. */
-    boolean isOpen() {
+    public boolean isOpen() {
         return phase == EventPhase.EVENT_PHASE_RUNNING
                 || (phase != EventPhase.EVENT_PHASE_FINISHED
                         && cancelMillis == 0

@@ -1,9 +1,10 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.region.proto.EarlierResults;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RegionHeader;
+import io.gridshed.core.region.proto.TimePeriod;
 
 /**
  * A cell's identity and its position in the log, in time and among the center's changes. The apply thread writes; any thread reads.
@@ -53,9 +54,10 @@ final class HeaderStore {
                 .build();
     }
 
-    void raiseCenterSequence(long sequence) {
+    void raiseCenterSequence(long sequence, boolean isGated) {
         header = header.toBuilder()
                 .setLastCenterSequence(Math.max(sequence, header.getLastCenterSequence()))
+                .setLastGatedSequence(isGated ? sequence : header.getLastGatedSequence())
                 .build();
     }
 
@@ -92,15 +94,13 @@ final class HeaderStore {
         header = header.toBuilder()
                 .clearIsRebuilding()
                 .clearIsRestored()
-                .putAllPastEvents(request.getPastEventsMap())
-                .putAllClosedEvents(request.getClosedEventsMap())
                 .putAllListedResultVersions(request.getListedResultVersionsMap())
                 .build();
     }
 
     /** Ends the open gaps at {@code timeMillis}. A cell that started empty has lost the whole log. */
-    void closeLogGaps(EarlierResults results, long timeMillis) {
-        RegionHeader.Builder changed = header.toBuilder().mergeEarlierResults(results);
+    void closeLogGaps(long timeMillis) {
+        RegionHeader.Builder changed = header.toBuilder();
         if (!header.getIsRestored()) {
             changed.addLogGaps(LogGap.getDefaultInstance());
         }
@@ -109,6 +109,19 @@ final class HeaderStore {
                 gap.setEndMillis(timeMillis);
             }
         }
+        header = changed.build();
+    }
+
+    /** A restored event's own revisions lack the amends that were lost, and that its cancel now ignores. */
+    void recordPlannedPeriod(EventSpec spec) {
+        RegionHeader.Builder changed = header.toBuilder();
+        changed.getEarlierResultsBuilder()
+                .putPlannedPeriods(
+                        spec.getEventId(),
+                        TimePeriod.newBuilder()
+                                .setStartMillis(spec.getStartMillis())
+                                .setEndMillis(spec.getEndMillis())
+                                .build());
         header = changed.build();
     }
 }

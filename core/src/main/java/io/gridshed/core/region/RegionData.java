@@ -28,7 +28,7 @@ final class RegionData {
     final RestrictionStore restrictions = new RestrictionStore();
     final CandidateStore candidates = new CandidateStore();
     final LocalAuditLog auditLog = new LocalAuditLog();
-    final RecoveryRecordStore recoveryRecords = new RecoveryRecordStore();
+    final DecisionCopyStore decisionCopies = new DecisionCopyStore();
     final FragmentAssembler fragments = new FragmentAssembler();
     final RevokedTokenStore revokedTokens = new RevokedTokenStore();
     final HeaderStore headerStore = new HeaderStore();
@@ -62,7 +62,7 @@ final class RegionData {
                 importedPeriods.captureParts(),
                 candidates.captureParts(),
                 auditLog.captureParts(),
-                recoveryRecords.captureParts(),
+                decisionCopies.captureParts(),
                 fragments.captureParts(),
                 revokedTokens.captureParts(),
                 Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
@@ -103,7 +103,7 @@ final class RegionData {
             case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
             case SCOPE_RECORD -> devices.getScopeRecords().putRecord(part.getScopeRecord());
-            case RECOVERY_RECORD -> recoveryRecords.putRecord(part.getRecoveryRecord());
+            case DECISION_COPY -> decisionCopies.addCopy(part.getDecisionCopy());
             case HEADER, IS_END, PART_NOT_SET ->
                 throw new IllegalArgumentException("Unexpected snapshot part=" + part.getPartCase());
         }

@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.PackedRecords;
@@ -197,6 +198,11 @@ public final class RegionInputs {
                             copy.getChangeCase());
                     checkRegistryChange(copy);
                 });
+            case RESTORE_EVENTS ->
+                Iterables.concat(
+                                change.getRestoreEvents().getOpenEventsList(),
+                                change.getRestoreEvents().getClosedEventsList())
+                        .forEach(RegionInputs::checkEventSpec);
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD,
@@ -204,7 +210,7 @@ public final class RegionInputs {
                     NARROW_RESTRICTION,
                     REMOVE_RESTRICTIONS,
                     REVOKE_TOKENS,
-                    STORE_RECOVERY_RECORD -> {}
+                    STORE_DECISION_COPY -> {}
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");
         }
     }

@@ -94,45 +94,30 @@ public final class RegionStateMachine implements RegionState {
     }
 
     /**
-     * Turns the state of a backup into that of a new cell, which has no identifier or epoch and dispatches nothing until
-     * it has been rebuilt. Unfinished events are cancelled as of the backup, because their later rounds are lost.
+     * Turns a restored state into that of a new cell, which has no identifier or epoch and dispatches nothing until it has
+     * been rebuilt. The events that have begun are cancelled as of the last entry, because their later rounds are lost.
      *
-     * @param logIndex above the backup's last index. The new log continues after it.
+     * @param logIndex above the last index. The new log continues after it.
      */
     public void detachFromCell(long logIndex) {
         detachFromCell(logIndex, getLoggedTimeMillis());
     }
 
-    /** @param backupMillis a time up to which the backup has every entry */
-    public void detachFromCell(long logIndex, long backupMillis) {
-        detachWithGap(logIndex, Math.max(backupMillis, getLoggedTimeMillis()), List.of());
-    }
-
-    /**
-     * Detaches the backup of a cell that no device has reached since its start at {@code startMillis}. That may be a copy
-     * of disks, whose later entries say nothing about the lost cell, unless the center has sent it an event.
-     */
-    public void detachFromUnreachedCell(long logIndex, long backupMillis, long startMillis) {
-        if (getEvents().stream().anyMatch(event -> event.revisions().getFirst().timeMillis() >= startMillis)) {
-            detachFromCell(logIndex, backupMillis);
-            return;
-        }
-        long copyMillis = BackdatedCancel.findLastEntryMillis(getEvents(), startMillis);
-        var cancel = new BackdatedCancel(data, copyMillis);
-        detachWithGap(logIndex, copyMillis, cancel.getEventIds());
-        cancel.stageRevisions(logIndex);
-        data.events.publishEvents();
-    }
-
-    private void detachWithGap(long logIndex, long gapStartMillis, List<String> eventIds) {
-        data.headerStore.addLogGap(LogGap.newBuilder()
-                .setPrecedingLogIndex(logIndex - 1)
-                .setStartMillis(gapStartMillis)
-                .setDeviceCount(registry.getDeviceCount()));
-        LocalAction cancel =
-                createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup", eventIds);
+    /** @param completeMillis a time up to which the state has every entry */
+    public void detachFromCell(long logIndex, long completeMillis) {
+        long gapStartMillis = Math.max(completeMillis, getLoggedTimeMillis());
+        data.headerStore.addLogGap(
+                LogGap.newBuilder().setPrecedingLogIndex(logIndex - 1).setStartMillis(gapStartMillis));
+        List<String> eventIds = data.events.getUnfinishedEvents().stream()
+                .map(TrackedEvent::event)
+                .filter(event -> RestoredEvents.hasBegun(event, gapStartMillis))
+                .map(RegionEvent::getEventId)
+                .toList();
+        LocalAction.Builder cancel =
+                createCancelOfAllEvents(logIndex, "restore", "The cell was restored", eventIds).toBuilder();
+        cancel.getCancelBuilder().clearIsForAllEvents();
         data.headerStore.clearIdentity();
-        if (!data.events.getUnfinishedEvents().isEmpty() || !eventIds.isEmpty()) {
+        if (!eventIds.isEmpty()) {
             ControlResult result = applyEntry(
                     logIndex,
                     createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());

@@ -50,6 +50,10 @@ final class RegistryChangeApplier {
     }
 
     private ControlResult applyOnce(RegistryChange change) {
+        if (change.hasStoreDecisionCopy()) {
+            data.decisionCopies.addCopy(change.getStoreDecisionCopy());
+            return context.createResult().build();
+        }
         if (change.getCenterSequence() <= data.getHeader().getLastCenterSequence()) {
             return context.createResult().build();
         }
@@ -61,7 +65,7 @@ final class RegistryChangeApplier {
         if (result.getRejection() == Rejection.REJECTION_NONE
                 && !change.hasAdoptionPart()
                 && !change.hasEarlyCopies()) {
-            data.headerStore.raiseCenterSequence(change.getCenterSequence());
+            data.headerStore.raiseCenterSequence(change.getCenterSequence(), GatedChanges.isGated(change));
         }
         return result;
     }
@@ -86,10 +90,7 @@ final class RegistryChangeApplier {
             case RESTORE_DEPARTURES ->
                 new RestoreApplier(data, context).restoreDepartures(change.getRestoreDepartures());
             case PUT_OWNERSHIP_LISTS -> ownership.putLists(change.getPutOwnershipLists());
-            case STORE_RECOVERY_RECORD ->
-                data.recoveryRecords.putRecord(change.getStoreRecoveryRecord().toBuilder()
-                        .setCenterSequence(change.getCenterSequence())
-                        .build());
+            case RESTORE_EVENTS -> new RestoredEvents(data, context).restoreEvents(change.getRestoreEvents());
             case REDIRECT_DEVICES -> ownership.redirectDevices(change.getRedirectDevices());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->
@@ -108,7 +109,7 @@ final class RegistryChangeApplier {
                         .filter(copy ->
                                 copy.getCenterSequence() > data.getHeader().getLastCenterSequence())
                         .forEach(this::applyNewChange);
-            case BATCH, CHANGE_NOT_SET ->
+            case BATCH, STORE_DECISION_COPY, CHANGE_NOT_SET ->
                 throw new IllegalStateException("change=" + change.getChangeCase() + " passed validation");
         }
         return result.build();
@@ -129,11 +130,15 @@ final class RegistryChangeApplier {
         if (request.getEpoch() <= context.epoch()) {
             return createStaleEpochRejection(request.getEpoch(), context.epoch());
         }
+        data.headerStore.raiseEpoch(request.getEpoch());
         if (request.getIsRebuild()) {
             data.headerStore.startRebuild();
         }
-        data.headerStore.raiseEpoch(request.getEpoch());
-        if (request.getIsRebuild() && !data.getHeader().getIsRestored()) {
+        if (data.getHeader().getIsRestored()) {
+            // Each device gets a release when the center names it, so a scheduled event must select its devices again.
+            data.events.releaseFromAllEvents(
+                    data.devices.findOwnedDevices(_ -> true), AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, context);
+        } else if (request.getIsRebuild()) {
             // The devices may hold commands from entries that this log has lost. The new epoch supersedes them all.
             EntryContext rebuild = context.withEpoch(request.getEpoch());
             RoaringBitmap idle = data.devices.findOwnedDevices(_ -> true);
@@ -148,10 +153,7 @@ final class RegistryChangeApplier {
         if (data.getHeader().getIsRestored()) {
             new RestoreApplier(data, context).releaseUnconfirmedDevices();
         }
-        if (request.hasEarlierResults()) {
-            data.headerStore.closeLogGaps(request.getEarlierResults(), context.timeMillis());
-            new RestoreApplier(data, context).recordLostEvents(request);
-        }
+        data.headerStore.closeLogGaps(context.timeMillis());
         data.headerStore.finishRebuild(request);
     }
 

@@ -7,15 +7,11 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EventSpec;
-import io.gridshed.core.region.proto.FinishRebuild;
-import io.gridshed.core.region.proto.PastEvent;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.RestoreDepartures;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.TransferRecord;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,19 +87,6 @@ final class RestoreApplier {
             ownership.redirectDevice(departure.getDevice(), departure.getDestinationRegion(), release);
         }
         data.devices.publishDevices();
-    }
-
-    /** Leaves a tombstone of each event that is over and was lost before its first result, which then names the lost period. */
-    void recordLostEvents(FinishRebuild request) {
-        var lifecycle = new EventLifecycle(data, context);
-        request.getPastEventsMap().values().stream()
-                .map(PastEvent::getSpec)
-                .filter(spec -> data.events.findEvent(spec.getEventId()).isEmpty()
-                        && !request.containsListedResultVersions(spec.getEventId()))
-                .sorted(Comparator.comparing(EventSpec::getEventId))
-                // Without a revision, so that a restored center takes the past event instead.
-                .forEachOrdered(spec -> lifecycle.cancelEvent(
-                        spec.toBuilder().setIsCancelled(true).clearRevision().build(), /* isLocal= */ false));
     }
 
     /** Ends the ownership of the devices that the center did not name. */

@@ -8,7 +8,6 @@ import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EarlierResults;
-import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.verification.IntervalRange;
@@ -21,7 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a rebuilt or restored cell knows of the commands and results that were lost with its predecessors.
+ * What a rebuilt or restored cell knows of the commands and results that were lost with its predecessors. A restore from the
+ * archive loses no published version, so only one by an earlier release leaves credited periods or a minimum version.
  *
  * @param creditedPeriods the windows and ramps of the versions that the center lists and that the cell lacks
  */
@@ -34,26 +34,6 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
                 state.getLogGaps(),
                 List.copyOf(Maps.filterKeys(earlier.getListedPeriodsMap(), isVersionLost::test)
                         .values()));
-    }
-
-    /** Returns what a rebuild tells the new cell about {@code listedResults}. */
-    public static EarlierResults describeListedResults(List<RegionalManifest> listedResults) {
-        EarlierResults.Builder results = EarlierResults.newBuilder();
-        for (RegionalManifest manifest : listedResults) {
-            VerificationParameters parameters = manifest.parameters();
-            IntervalRange measured = parameters.computeMeasuredRange();
-            TimePeriod.Builder period = TimePeriod.newBuilder();
-            if (manifest.totals().treatedCount() > 0) {
-                period.setStartMillis(parameters
-                                .computeIntervalStart(measured.start())
-                                .toEpochMilli())
-                        .setEndMillis(parameters
-                                .computeIntervalStart(measured.end() - parameters.countReboundIntervals())
-                                .toEpochMilli());
-            }
-            results.putListedPeriods(manifest.eventId(), period.build());
-        }
-        return results.build();
     }
 
     /** Returns the lowest version number that no previous cell can have used for {@code eventId}. */
@@ -95,7 +75,7 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
 
     /** Returns the part of the event's planned period whose commands are lost, or null if there is none. */
     public @Nullable LostPeriod findLostPeriod(RegionEvent event) {
-        if (!earlier.containsListedPeriods(event.getEventId())) {
+        if (!earlier.containsPlannedPeriods(event.getEventId()) && !earlier.containsListedPeriods(event.getEventId())) {
             return null;
         }
         TimePeriod planned = earlier.getPlannedPeriodsOrDefault(
@@ -110,11 +90,13 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
                     .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex()
                             && revision.timeMillis() <= gap.getStartMillis())
                     .toList();
-            if (kept.isEmpty() || kept.getLast().phase() == EventPhase.EVENT_PHASE_RUNNING) {
+            if (kept.isEmpty() || kept.getLast().isOpen()) {
                 // A restore cancels a running event at the last logged time, which may precede the gap.
                 long startMillis = Math.max(
                         Math.min(planned.getStartMillis(), event.getSpec().getStartMillis()),
-                        kept.isEmpty() ? gap.getStartMillis() : event.getCancelMillis());
+                        event.getCancelMillis() == 0
+                                ? gap.getStartMillis()
+                                : Math.min(gap.getStartMillis(), event.getCancelMillis()));
                 long endMillis = Math.min(
                         Math.max(planned.getEndMillis(), event.getSpec().getEndMillis()), gap.getEndMillis());
                 if (startMillis < endMillis) {

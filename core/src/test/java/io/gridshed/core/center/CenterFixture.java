@@ -1,8 +1,11 @@
 package io.gridshed.core.center;
 
 import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.Decision;
@@ -28,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A center state with real region state machines, between which a test delivers each message explicitly. */
 final class CenterFixture {
@@ -39,6 +43,9 @@ final class CenterFixture {
     long nowMillis = START_MILLIS;
     private final Map<String, RegionStateMachine> cells = new HashMap<>();
     private int requestCount;
+
+    private final ListMultimap<String, RegistryChange> unsentCopies = ArrayListMultimap.create();
+    private @Nullable List<SnapshotRecord> archive;
 
     CenterFixture() {
         for (String region : REGIONS) {
@@ -79,17 +86,35 @@ final class CenterFixture {
     }
 
     byte[] applyEntry(CenterEntry.Builder entry) {
-        return state.applyEntry(entry.setFormatVersion(CenterState.FORMAT.currentVersion())
+        byte[] result = state.applyEntry(entry.setFormatVersion(CenterState.FORMAT.currentVersion())
                 .setTimeMillis(nowMillis)
                 .addAllRegions(REGIONS)
                 .build());
+        if (archive != null && state.wasLastEntryGated()) {
+            archiveCenter();
+        }
+        return result;
     }
 
     Decision submitRequest(OperatorRequest.Builder request) {
         if (request.getRequestId().isEmpty()) {
             request.setRequestId("request-" + ++requestCount);
         }
-        return parseDecision(applyEntry(CenterEntry.newBuilder().setRequest(request)));
+        Decision decision = parseDecision(applyEntry(CenterEntry.newBuilder().setRequest(request)));
+        if (decision.hasRefusal() || decision.getEventsCount() > 0) {
+            REGIONS.forEach(region -> unsentCopies.put(region, DecisionCopies.createMessage(state, region, decision)));
+        }
+        return decision;
+    }
+
+    /** Sends the copies that the center makes of its decisions while the archive is unavailable. */
+    void copyDecisions(String... regions) {
+        for (String region : regions) {
+            unsentCopies
+                    .removeAll(region)
+                    .forEach(copy ->
+                            sendChange(region, copy.toBuilder().clearFence().build()));
+        }
     }
 
     Decision importDevices(String region, String homeId, String... deviceIds) {
@@ -193,12 +218,22 @@ final class CenterFixture {
         deliverAllItems();
     }
 
-    /** Replaces the center with {@code backup} and what it recovers from the present cells. */
-    void restoreCenter(List<SnapshotRecord> backup) {
-        nowMillis += 1000;
+    /** Archives the center's present state. Afterwards the archive advances only with gated entries. */
+    void archiveCenter() {
+        archive = state.captureSnapshot().toList();
+    }
+
+    /** Replaces the center with its archive and what it recovers from {@code cellStates}, and delivers nothing. */
+    void recoverCenter(Map<String, RegionStateMachine> cellStates, Set<String> lostRegions) {
         state = new CenterState(new ResultVersionChains());
-        backup.forEach(state::restoreRecord);
-        state.recoverFromCells(cells, Set.of(), nowMillis, "");
+        requireNonNull(archive).forEach(state::restoreRecord);
+        state.recoverFromCells(new CenterRecovery.Inputs(cellStates, lostRegions, nowMillis, /* isBackup= */ false));
+        archiveCenter();
+    }
+
+    void restoreCenter() {
+        nowMillis += 1000;
+        recoverCenter(cells, Set.of());
         restoreFromSnapshot();
         deliverAllItems();
     }

@@ -90,7 +90,7 @@ class CoverageHistoryTest {
                 listRestrictionIds(region, deviceId).stream().findFirst().ifPresent(id -> uncoverDevices(region, id));
             case DELIVER -> center.deliverNextItem(region);
             case BACK_UP -> {
-                centerBackup = center.state.captureSnapshot().toList();
+                center.archiveCenter();
                 cellBackups = Maps.toMap(
                         CenterFixture.REGIONS,
                         site -> center.getCell(site).captureSnapshot().toList());
@@ -106,7 +106,7 @@ class CoverageHistoryTest {
                 center.sendEpoch(region);
                 deliverAllItems();
             }
-            case RESTORE_CENTER -> center.restoreCenter(centerBackup);
+            case RESTORE_CENTER -> center.restoreCenter();
         }
         center.nowMillis += 1000;
         checkCoverage();

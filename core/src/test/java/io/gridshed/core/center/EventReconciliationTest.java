@@ -8,7 +8,6 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
@@ -72,11 +71,11 @@ class EventReconciliationTest {
 
     @Test
     void rejectsAMessageOfTheCenterThatARestoreReplaced() {
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
         EventSpec delayed =
                 EventReconciliation.listDeliveries(center.state).getFirst().spec();
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         assertThat(deliverSpec(delayed)).isEqualTo(Rejection.REJECTION_STALE_EPOCH);
     }
@@ -94,10 +93,10 @@ class EventReconciliationTest {
 
     @Test
     void recoversACancelFromACellThatWasRebuiltAfterIt() {
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         cancelEvent();
         center.rebuildCell("north");
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         assertThat(getEvent().getIsCancelled()).isTrue();
     }
@@ -173,22 +172,22 @@ class EventReconciliationTest {
     void keepsTheHardEndOfARegionalCancelAtARestoreOfTheCenter() {
         long cancelMillis = center.nowMillis;
         cancelLocally(0);
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         cancelEvent();
 
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(cancelMillis);
     }
 
     @Test
     void recoversTheHardEndOfARegionalCancelAfterTheBackup() {
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         applyAmendWithoutConfirmation();
         long cancelMillis = center.nowMillis;
         cancelLocally(0);
 
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         assertThat(EventTable.getHardEndMillis(getEvent())).isEqualTo(cancelMillis);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -95,11 +94,11 @@ class RebuiltOwnershipTest {
         requestRelease("");
         center.deliverAllItems();
         List<SnapshotPart> backup = captureBackup();
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.importDevices("north", "", "d1");
         center.deliverAllItems();
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
         startRebuild(center.restoreCell("north", backup));
         center.deliverAllItems();
 
@@ -110,9 +109,9 @@ class RebuiltOwnershipTest {
     @Test
     void numbersTheReleaseBelowTheOwnersStateIfARestoredCenterRepeatsIt() {
         requestRelease("south");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.deliverAllItems();
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         center.rebuildCell("north");
 

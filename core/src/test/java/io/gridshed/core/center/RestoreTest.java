@@ -12,7 +12,6 @@ import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RotateKeys;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -23,7 +22,6 @@ import io.gridshed.core.region.proto.LocalOptOutEntry;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +40,7 @@ class RestoreTest {
 
     private final CenterFixture fixture = new CenterFixture();
 
-    private record Backup(List<SnapshotRecord> center, Map<String, List<SnapshotPart>> cells) {}
+    private record Backup(Map<String, List<SnapshotPart>> cells) {}
 
     @Test
     void completesAKeyRotationThatOnlyAFormerRegionReceived() {
@@ -54,7 +52,7 @@ class RestoreTest {
                 .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d0")));
         assertThat(fixture.deliverNextItem("south")).isTrue();
 
-        fixture.restoreCenter(backup.center());
+        fixture.restoreCenter();
 
         assertThat(fixture.getCell("north").getRegistry().getKeyGeneration(fixture.getCellIndex("north", "d0")))
                 .isEqualTo(1);
@@ -71,8 +69,8 @@ class RestoreTest {
         fixture.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("token"));
         Backup newer = takeBackup();
 
-        fixture.restoreCenter(older.center());
-        fixture.restoreCenter(newer.center());
+        fixture.restoreCenter();
+        fixture.restoreCenter();
 
         assertThat(fixture.isExempt("north", "d0")).isTrue();
         assertThat(fixture.isExempt("north", "d1")).isFalse();
@@ -89,7 +87,7 @@ class RestoreTest {
         Backup backup = takeBackup();
         amendTarget("E1", 80);
 
-        fixture.restoreCenter(backup.center());
+        fixture.restoreCenter();
 
         assertThat(getEvent("E1").getTargetWatts()).isEqualTo(80);
     }
@@ -103,13 +101,7 @@ class RestoreTest {
                 LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
         CellIdentity emptyCell = fixture.createCell("north", "empty");
 
-        fixture.state = new CenterState(new ResultVersionChains());
-        backup.center().forEach(fixture.state::restoreRecord);
-        fixture.state.recoverFromCells(
-                Map.of("north", fixture.getCell("north"), "south", fixture.getCell("south")),
-                Set.of(),
-                fixture.nowMillis,
-                "");
+        fixture.recoverCenter(Map.of("north", fixture.getCell("north"), "south", fixture.getCell("south")), Set.of());
         assertThat(fixture.state.getCells().getCell("north").getWasLostWithCenter())
                 .isTrue();
         fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(emptyCell));
@@ -134,7 +126,7 @@ class RestoreTest {
             assertThat(fixture.findOwners("d0")).isEmpty();
         }
 
-        fixture.restoreCenter(backup.center());
+        fixture.restoreCenter();
 
         assertThat(fixture.findOwners("d0")).containsExactly("south");
         assertThat(fixture.isExempt("south", "d0")).isTrue();
@@ -306,10 +298,7 @@ class RestoreTest {
         Backup backup = takeBackup();
         restoreSites(backup, Set.of("north"));
 
-        fixture.state = new CenterState(new ResultVersionChains());
-        backup.center().forEach(fixture.state::restoreRecord);
-        fixture.state.recoverFromCells(
-                Maps.toMap(CenterFixture.REGIONS, fixture::getCell), Set.of(), fixture.nowMillis, "");
+        fixture.recoverCenter(Maps.toMap(CenterFixture.REGIONS, fixture::getCell), Set.of());
 
         assertThat(getEvent("E1").getSharesOrThrow("north").getIsCancelledLocally())
                 .isTrue();
@@ -419,27 +408,22 @@ class RestoreTest {
     }
 
     private Backup takeBackup() {
-        return new Backup(
-                fixture.state.captureSnapshot().toList(),
-                Maps.toMap(
-                        CenterFixture.REGIONS,
-                        region -> fixture.getCell(region).captureSnapshot().toList()));
+        fixture.archiveCenter();
+        return new Backup(Maps.toMap(
+                CenterFixture.REGIONS,
+                region -> fixture.getCell(region).captureSnapshot().toList()));
     }
 
     private void restoreSites(Backup backup, Set<String> lostSites) {
         fixture.nowMillis += 60_000;
         if (lostSites.contains(CENTER)) {
-            fixture.state = new CenterState(new ResultVersionChains());
-            backup.center().forEach(fixture.state::restoreRecord);
-            fixture.state.recoverFromCells(
+            fixture.recoverCenter(
                     Maps.toMap(
                             CenterFixture.REGIONS,
                             region -> lostSites.contains(region)
                                     ? CenterFixture.loadCell(backup.cells().get(region))
                                     : fixture.getCell(region)),
-                    Set.of(),
-                    fixture.nowMillis,
-                    "");
+                    Set.of());
             fixture.restoreFromSnapshot();
         }
         for (String region : CenterFixture.REGIONS) {

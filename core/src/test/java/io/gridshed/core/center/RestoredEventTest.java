@@ -7,10 +7,8 @@ import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,7 +17,7 @@ class RestoredEventTest {
     @ValueSource(strings = {"north", "south"})
     void keepsAnAmendThatOneRegionIgnoredAfterItsOwnCancel(String cancellingRegion) {
         var center = new CenterFixture();
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         long amendedEndMillis = center.nowMillis + 1_800_000;
         center.submitRequest(OperatorRequest.newBuilder()
                 .setCreateEvent(CreateEvent.newBuilder()
@@ -42,7 +40,7 @@ class RestoredEventTest {
         center.deliverEvents("north", "south");
         EventRecord cancelled = center.state.getEvents().findEvent("E1").orElseThrow();
 
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         EventRecord restored = center.state.getEvents().findEvent("E1").orElseThrow();
         assertThat(restored.getEndMillis()).isEqualTo(amendedEndMillis);

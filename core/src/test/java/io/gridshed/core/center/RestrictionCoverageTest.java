@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RestrictionRecord;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
@@ -73,13 +72,13 @@ class RestrictionCoverageTest {
 
     @Test
     void coversADeviceFromItsFirstEnrollmentOn() {
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         addRestriction(Restriction.newBuilder()
                 .setRestrictionId("x1")
                 .addDeviceIds("d1")
                 .setAcceptsUnenrolled(true));
         center.deliverAllItems();
-        center.restoreCenter(backup);
+        center.restoreCenter();
         center.importDevices("north", "", "d1");
         center.deliverNextItem("north");
         assertThat(center.isExempt("north", "d1")).isTrue();
@@ -92,12 +91,12 @@ class RestrictionCoverageTest {
     void recoversTheExemptionOfARemovedDevice() {
         center.importDevices("north", "", "d1");
         center.deliverAllItems();
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         releaseDevice("d1", "");
         center.deliverAllItems();
         addRestriction(Restriction.newBuilder().setRestrictionId("x1").addDeviceIds("d1"));
         center.deliverAllItems();
-        center.restoreCenter(backup);
+        center.restoreCenter();
         center.importDevices("south", "", "d1");
         center.deliverAllItems();
 
@@ -108,11 +107,11 @@ class RestrictionCoverageTest {
     void recoversTheCoverageOfADeviceThatPassedThroughAnExemptHomeAfterTheBackup() {
         center.importDevices("north", "h1", "d1");
         exemptHome("x1", "h1");
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.importDevices("north", "h1", "d2");
         center.importDevices("north", "h2", "d2");
         center.deliverAllItems();
-        center.restoreCenter(backup);
+        center.restoreCenter();
         center.rebuildCell("north");
 
         assertThat(center.isExempt("north", "d2")).isTrue();
@@ -121,11 +120,11 @@ class RestrictionCoverageTest {
     @Test
     void refusesAnIdentifierThatWasUsedAndRemovedAfterTheBackup() {
         center.importDevices("north", "h1", "d1");
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         exemptHome("x1", "h1");
         center.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("x1"));
         center.deliverAllItems();
-        center.restoreCenter(backup);
+        center.restoreCenter();
 
         assertThat(exemptHome("x1", "h1").getRefusal().getDetail()).contains("already exists");
     }
@@ -171,7 +170,7 @@ class RestrictionCoverageTest {
     void recoversTheHomeExemptionOfARemovedDeviceFromARestoredCell() {
         center.importDevices("north", "h1", "d1");
         center.deliverAllItems();
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         List<SnapshotPart> cellBackup =
                 center.getCell("north").captureSnapshot().toList();
         center.importDevices("north", "h2", "d1");
@@ -181,7 +180,7 @@ class RestrictionCoverageTest {
         restoreNorth(cellBackup);
         center.importDevices("south", "h1", "d1");
         center.deliverNextItem("north");
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
         center.importDevices("north", "h1", "d1");
         center.deliverAllItems();
 
@@ -210,7 +209,7 @@ class RestrictionCoverageTest {
         Map<String, String> homeByDevice = new HashMap<>();
         Set<String> exemptHomeIds = new HashSet<>();
         Set<String> expectedIds = new HashSet<>();
-        List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         for (int step = 0; step < 60; step++) {
             String deviceId = DEVICE_IDS.get(random.nextInt(DEVICE_IDS.size()));
             String homeId = HOME_IDS.get(random.nextInt(HOME_IDS.size()));
@@ -229,10 +228,10 @@ class RestrictionCoverageTest {
                     }
                 }
                 case 11 -> center.rebuildCell(region);
-                case 12 -> backup = center.state.captureSnapshot().toList();
+                case 12 -> center.archiveCenter();
                 case 13 -> {
                     center.deliverAllItems();
-                    center.restoreCenter(backup);
+                    center.restoreCenter();
                 }
                 default -> center.deliverNextItem(region);
             }

@@ -12,13 +12,9 @@ import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.RecordRollback;
 import io.gridshed.core.center.proto.Rollback;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.AdvanceTimeEntry;
-import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -30,7 +26,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What survives when a cell is lost or rolled back, alone or before a restore of the center. */
 class SiteLossTest {
@@ -57,7 +52,7 @@ class SiteLossTest {
     @Test
     void namesTheLostPeriodOfAnEventThatRanAfterTheBackupAndHasNoResult() {
         List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         createEvent("E1", START_MILLIS + HOUR_MILLIS);
         center.nowMillis += 3 * HOUR_MILLIS;
 
@@ -67,36 +62,9 @@ class SiteLossTest {
                 .isEqualTo(new LostPeriod(
                         Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS),
                         Instant.ofEpochMilli(START_MILLIS + 2 * HOUR_MILLIS)));
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
         assertThat(center.state.getEvents().findEvent("E1").orElseThrow().getIsCancelled())
                 .isFalse();
-    }
-
-    @Test
-    void endsTheEventOfADiskCopyAtTheCopyAlthoughItFinishedInIsolation() {
-        createEvent("E1", START_MILLIS);
-        center.nowMillis += 60_000;
-        amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
-        long copyMillis = center.nowMillis;
-        center.nowMillis += 24 * HOUR_MILLIS;
-        RegionStateMachine copy = center.getCell("north");
-        center.applyAtCell(
-                "north",
-                RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
-
-        copy.detachFromUnreachedCell(copy.getAppliedIndex() + 1, center.nowMillis, center.nowMillis);
-        center.applyAtCell(
-                "north", RegionStateMachine.createEntry(center.nowMillis).setInitializeCellId("restored"));
-        rebuildCell(CellIdentity.newBuilder()
-                .setRegion("north")
-                .setCellId("restored")
-                .build());
-
-        assertThat(new CommandTimes(copy.findEvent("E1").orElseThrow()).getHardEndMillis())
-                .isEqualTo(copyMillis);
-        assertThat(findLostPeriod("E1"))
-                .isEqualTo(new LostPeriod(
-                        Instant.ofEpochMilli(copyMillis), Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS)));
     }
 
     @Test
@@ -104,13 +72,13 @@ class SiteLossTest {
         center.importDevices("north", "h1", "d1");
         center.importDevices("south", "h2", "d2");
         addHomeExemption("h1", "h2");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("medical"));
         center.mergeLocalActions("north");
         center.rebuildCell("north");
         assertThat(center.isExempt("north", "d1")).isFalse();
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.state.getRestrictions().findCoveredRegions("medical")).contains("north");
         assertThat(center.isExempt("north", "d1")).isTrue();
@@ -121,10 +89,10 @@ class SiteLossTest {
         center.importDevices("north", "h1", "d1");
         center.importDevices("south", "h2", "d2");
         addHomeExemption("h1", "h2");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.applyLocalAction("north", LocalAction.newBuilder().setNarrowRestrictionId("medical"));
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.state.getRestrictions().findCoveredRegions("medical")).containsExactly("south");
         assertThat(center.isExempt("north", "d1")).isFalse();
@@ -134,7 +102,7 @@ class SiteLossTest {
     void recoversTheNamedDevicesOfAnExemptionThatAlsoNamesTheirHome() {
         center.importDevices("north", "h1", "d1");
         center.importDevices("north", "h1", "d2");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         Restriction expected = Restriction.newBuilder()
                 .setRestrictionId("medical")
                 .addDeviceIds("d1")
@@ -143,7 +111,7 @@ class SiteLossTest {
         center.submitRequest(OperatorRequest.newBuilder().setAddRestriction(expected));
         center.deliverAllItems();
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.state
                         .getRestrictions()
@@ -156,10 +124,10 @@ class SiteLossTest {
     @Test
     void recoversAHomeExemptionWithoutNamingItsDevices() {
         center.importDevices("north", "h1", "d1");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         addHomeExemption("h1");
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         Restriction recovered = center.state
                 .getRestrictions()
@@ -175,7 +143,7 @@ class SiteLossTest {
 
     @Test
     void recoversARevocationOfWhichACellHasOnlyTheEarlyCopy() {
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         center.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("t-1"));
         center.applyAtCell(
                 "north",
@@ -186,7 +154,7 @@ class SiteLossTest {
                                         center.state.getOutbox().listUrgentItems("north", 0),
                                         center.state.getCells().getFence("north"))));
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.getCell("south").isTokenRevoked("t-1")).isTrue();
     }
@@ -194,13 +162,13 @@ class SiteLossTest {
     @Test
     void recoversTheEventsThatWereOverAtARebuild() {
         createEvent("E1", START_MILLIS);
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         amendEvent(AmendEvent.newBuilder().setEndMillis(START_MILLIS + 60_000));
         createEvent("later", START_MILLIS);
         center.nowMillis += 2 * HOUR_MILLIS;
         center.rebuildCell("north");
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.state.getEvents().findEvent("E1").orElseThrow().getEndMillis())
                 .isEqualTo(START_MILLIS + 60_000);
@@ -227,7 +195,7 @@ class SiteLossTest {
 
     @Test
     void refusesTheReplayOfARefusedRequestAfterARestore() {
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         OperatorRequest.Builder request = OperatorRequest.newBuilder()
                 .setRequestId("replayed")
                 .setTokenId("t-1")
@@ -237,52 +205,9 @@ class SiteLossTest {
         center.importDevices("north", "", "d1");
         center.deliverAllItems();
 
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         assertThat(center.submitRequest(request).hasRefusal()).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "No site has a refusal whose record reached no region",
-            withExceptions = AssertionError.class)
-    void refusesTheReplayOfARequestThatWasRefusedWhileEveryRegionWasCutOff() {
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
-        OperatorRequest.Builder request =
-                OperatorRequest.newBuilder().setRequestId("replayed").setTokenId("t-1");
-        CreateEvent.Builder creation = CreateEvent.newBuilder()
-                .setEvent(EventRecord.newBuilder()
-                        .setEventId("E1")
-                        .setTargetWatts(200)
-                        .setStartMillis(START_MILLIS)
-                        .setEndMillis(START_MILLIS + HOUR_MILLIS));
-        center.submitRequest(request.setCreateEvent(creation.clone().addUnreachableRegions("north")));
-
-        center.restoreCenter(centerBackup);
-
-        assertThat(center.submitRequest(request.setCreateEvent(creation.putCapacityWatts("north", 300)))
-                        .hasRefusal())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A region's own exemption that the center had not merged is lost with the cell's disks",
-            withExceptions = AssertionError.class)
-    void keepsAnUnmergedRegionalExemptionThroughTheLossOfTheCell() {
-        center.importDevices("north", "", "d1");
-        center.deliverAllItems();
-        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
-        center.applyLocalAction(
-                "north",
-                LocalAction.newBuilder()
-                        .setAddRestriction(Restriction.newBuilder()
-                                .setRestrictionId("medical")
-                                .addDeviceIds("d1")));
-
-        rebuildCell(center.restoreCell("north", backup));
-
-        assertThat(center.isExempt("north", "d1")).isTrue();
     }
 
     @Test
@@ -347,13 +272,13 @@ class SiteLossTest {
     @Test
     void leavesNoPeriodWithoutAnOwnerAfterARebuildAndARestoreOfTheCenter() {
         center.importDevices("north", "", "d1");
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         moveDevice("d1", "");
         center.rebuildCell("north");
         long removalMillis =
                 center.getCell("north").getRegistry().getOwnershipEndMillis(center.getCellIndex("north", "d1"));
         center.nowMillis += HOUR_MILLIS;
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         center.importDevices("south", "", "d1");
         center.deliverAllItems();
@@ -368,9 +293,9 @@ class SiteLossTest {
         moveDevice("d1", "north");
         long lostEpoch = center.getCell("north").getEpoch();
         List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         moveDevice("d1", "west");
-        center.restoreCenter(centerBackup);
+        center.restoreCenter();
 
         rebuildCell(center.restoreCell("north", backup));
 
@@ -469,8 +394,7 @@ class SiteLossTest {
     }
 
     private void rebuildCell(CellIdentity cell) {
-        center.submitRequest(OperatorRequest.newBuilder()
-                .setRebuildCell(cell.toBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(cell.toBuilder()));
         center.sendEpoch("north");
         center.deliverAllItems();
     }

@@ -41,7 +41,7 @@ public record CellRevocations(RegionStateMachine state, NodeChannels channels) i
             if (isRestored) {
                 throw new LogUnavailableException(
                         "Until its rebuild, a restored cell needs the center to check a token (" + e.getMessage()
-                                + "). If the center is lost too, restore both from the backup.");
+                                + "). If the center is lost too, restore both.");
             }
             return false;
         }

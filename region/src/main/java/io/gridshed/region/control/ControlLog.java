@@ -28,6 +28,7 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.log.LargeRequestGate;
@@ -363,5 +364,17 @@ public final class ControlLog implements ControlPlane {
             LOG.info("Could not commit {}: {}", description, failure.getMessage());
             return null;
         });
+    }
+
+    boolean conflictsWithArchive() {
+        return log.conflictsWithArchive();
+    }
+
+    /** Returns {@code result}, once its transfer records are archived. A restored cell must not own what another has adopted. */
+    ControlResult awaitArchivedTransfers(ControlResult result) {
+        if (result.getTransferRecordsCount() > 0) {
+            log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
+        }
+        return result;
     }
 }

@@ -12,11 +12,6 @@ public interface ControlPlane extends ControlReplica {
     /** Returns whether this node believes that it leads. This is a hint for scheduling, never a fence. */
     boolean isLeader();
 
-    /** Returns whether no device and no other site has reached the cell since its start, as in a copy of its disks. */
-    default boolean isIsolated() {
-        return false;
-    }
-
     /**
      * Commits a round, and completes once {@link #getState} shows it. A stale round completes with a rejection. After a
      * failure the outcome is unknown; it is safe to plan the same round number again.

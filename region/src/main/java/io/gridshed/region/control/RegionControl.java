@@ -20,22 +20,17 @@ import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Runs one node's replica of the control log, with its region clock, periodic work and services. */
 public final class RegionControl implements ControlPlane, AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
-    private static final Duration REACH_INTERVAL = Duration.ofSeconds(2);
 
     private final ReplicatedLog log;
     private final RegionStateMachine state;
@@ -48,7 +43,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final TaskRunner tasks;
     private final RandomGenerator random;
     private final int readingIntervalSeconds;
-    private volatile @Nullable UnreachedPeriod unreachedPeriod;
 
     private RegionControl(
             NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
@@ -112,28 +106,6 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         return localOperations::recordAction;
     }
 
-    /** Starts an {@link UnreachedPeriod} in the node's directory. */
-    public void trackUnreachedPeriod(Path nodeDirectory, long startMillis) throws IOException {
-        UnreachedPeriod period = UnreachedPeriod.openPeriod(nodeDirectory, startMillis, statusReader::isUnreachedSince);
-        unreachedPeriod = period;
-        tasks.repeatTask("control-reach", REACH_INTERVAL, () -> {
-            if (isClockValid()) {
-                var _ = period.findStart();
-            }
-        });
-    }
-
-    /** Returns since when neither a device nor the running cluster has reached the cell, if that is so. */
-    public Optional<Instant> findUnreachedSince() {
-        return Optional.ofNullable(unreachedPeriod).flatMap(UnreachedPeriod::findStart);
-    }
-
-    @Override
-    public boolean isIsolated() {
-        UnreachedPeriod period = unreachedPeriod;
-        return period != null && !period.hasEnded() && !isClockConfirmed();
-    }
-
     /** Returns whether a majority of the voters derives the planned sets from {@code compact}. Blocks for up to 2 s. */
     public boolean confirmRound(RoundEntry compact) throws InterruptedException {
         return roundConfirmer.confirmRound(compact);
@@ -173,7 +145,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         // Without a barrier the gateway answers no device, and the verifier publishes nothing.
         return control.startReadBarrier().thenRun(() -> {
             if (state.getHeader().getIsRestored()) {
-                throw new LogUnavailableException("The cell was restored from a backup, and has not been rebuilt");
+                throw new LogUnavailableException("The cell was restored, and has not been rebuilt");
             }
         });
     }

@@ -75,7 +75,6 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     @Override
     public void getRegionStatus(GetRegionStatusRequest request, StreamObserver<RegionStatus> observer) {
         sendResponse(observer, () -> {
-            statusReader.recordCenterContact(request.getFirstContactMillis());
             awaitCurrentState();
             if (state.getHeader().getCellId().isEmpty()) {
                 control.initializeCell(new UUID(random.nextLong(), random.nextLong()).toString())
@@ -123,8 +122,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     public void applyRegistryChange(RegistryChange change, StreamObserver<ControlResult> observer) {
         sendResponse(
                 observer,
-                () -> control.closeOwnership(
-                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds));
+                () -> control.awaitArchivedTransfers(control.closeOwnership(
+                        change, control.applyRegistryChange(change).join(), readingIntervalSeconds)));
     }
 
     @Override

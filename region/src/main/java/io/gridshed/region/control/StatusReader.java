@@ -15,7 +15,6 @@ import io.gridshed.server.region.proto.RoundStatus;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -43,7 +42,6 @@ public final class StatusReader {
 
     private volatile @Nullable DeviceCounts deviceCounts;
     private final AtomicBoolean isCounting = new AtomicBoolean();
-    private final AtomicLong firstCenterContactMillis = new AtomicLong(Long.MAX_VALUE);
 
     private final String nodeId;
     private final ControlLog control;
@@ -65,21 +63,6 @@ public final class StatusReader {
         eventCounts.refreshScans();
     }
 
-    /** @param firstContactMillis when the calling center node first reached the region, or 0 */
-    void recordCenterContact(long firstContactMillis) {
-        if (firstContactMillis != 0) {
-            firstCenterContactMillis.accumulateAndGet(firstContactMillis, Math::min);
-        }
-    }
-
-    /**
-     * Returns whether the cell may be an isolated copy of its disks. A center that first reached it after
-     * {@code startMillis} is no evidence, because that center may be a copy too.
-     */
-    boolean isUnreachedSince(long startMillis) {
-        return firstCenterContactMillis.get() >= startMillis && observations.countHeardDevices(startMillis) == 0;
-    }
-
     RegionStatus getRegionStatus() {
         RegionHeader header = state.getHeader();
         long nowMillis = control.getRegionTimeMillis();
@@ -89,6 +72,7 @@ public final class StatusReader {
                 .setEpoch(header.getEpoch())
                 .setIsRebuilding(header.getIsRebuilding())
                 .setIsRestored(header.getIsRestored())
+                .setConflictsWithArchive(control.conflictsWithArchive())
                 .putAllRunningEventRevisions(state.getEvents().stream()
                         .filter(RegionEvent::isOpen)
                         .collect(Collectors.toMap(

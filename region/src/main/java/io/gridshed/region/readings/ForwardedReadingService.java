@@ -7,7 +7,9 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.readings.proto.ForwardedReadings;
 import io.gridshed.server.readings.proto.ForwardingReply;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
@@ -18,9 +20,11 @@ import io.grpc.stub.StreamObserver;
 public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.ReadingForwardingServiceImplBase {
     private final ControlPlane control;
     private final ReadingSink sink;
+    private final ReplicatedLog log;
 
     /** @param sink stores locally, so no reading is forwarded twice */
-    public ForwardedReadingService(ControlPlane control, ReadingSink sink) {
+    public ForwardedReadingService(ControlPlane control, ReadingSink sink, ReplicatedLog log) {
+        this.log = log;
         this.control = control;
         this.sink = sink;
     }
@@ -30,7 +34,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
         RpcResponses.sendResponse(observer, () -> storeReadings(request));
     }
 
-    /** Returns once the readings are durable. Readings that are past retention are dropped. */
+    /** Returns once the readings are archived, since the sender then deletes them. Readings that are past retention are dropped. */
     ForwardingReply storeReadings(ForwardedReadings request) {
         control.startReadBarrier().join();
         // A cell that is being rebuilt does not know all of its devices yet.
@@ -60,6 +64,7 @@ public final class ForwardedReadingService extends ReadingForwardingServiceGrpc.
         }
         if (!batch.isEmpty()) {
             sink.submitBatch(batch, ReadingSink.Priority.BACKLOG).join();
+            log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
         }
         return reply.build();
     }

@@ -12,6 +12,7 @@ import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
 import io.gridshed.server.readings.proto.ReadingFileReply;
@@ -53,7 +54,11 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     @Override
     public void storeReadings(ReadingFileBatch request, StreamObserver<ReadingFileReply> observer) {
-        RpcResponses.sendResponse(observer, () -> storeBatch(request));
+        RpcResponses.sendResponse(observer, () -> {
+            ReadingFileReply reply = storeBatch(request);
+            log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
+            return reply;
+        });
     }
 
     ReadingFileReply storeBatch(ReadingFileBatch request) {

@@ -11,16 +11,12 @@ import io.gridshed.core.results.EventWindow;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
@@ -100,16 +96,12 @@ public final class RegionReadings implements AutoCloseable {
         return log;
     }
 
-    public Route createBackupRoute(Supplier<Optional<Instant>> findUnreachedSince) {
-        return new BackupStatusRoute(log, stateMachine.getOutbox(), findUnreachedSince).createRoute();
-    }
-
     /** Returns the services that take readings from the center, from other regions and from this cell's non-voters. */
     public List<BindableService> createServices() {
         return List.of(
                 new ReadingFileService(control, uploads.validator(), uploads.localSink(), log, stateMachine),
                 meters,
-                new ForwardedReadingService(control, uploads.localSink()),
+                new ForwardedReadingService(control, uploads.localSink(), log),
                 new UploadRelayService(log, stateMachine.getOutbox()));
     }
 

@@ -5,6 +5,7 @@ import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.results.proto.SignedDocument;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.CompressedJson;
@@ -102,10 +103,13 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
                 .build();
     }
 
-    private static <R> void answerCall(StreamObserver<R> response, Supplier<R> handler) {
+    /** Answers once every version that {@code handler} can have read is archived. */
+    private <R> void answerCall(StreamObserver<R> response, Supplier<R> handler) {
         RpcResponses.sendResponse(response, () -> {
             try {
-                return handler.get();
+                R answer = handler.get();
+                log.awaitArchived(ArchiveScope.GATED_ENTRIES).join();
+                return answer;
             } catch (RuntimeException e) {
                 throw RpcResponses.findStatus(e)
                         .orElseGet(() -> convertStoreFailure(e))

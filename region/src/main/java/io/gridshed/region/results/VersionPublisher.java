@@ -22,6 +22,7 @@ import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.replication.AppliedEntry;
+import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.results.ResultEncoding;
@@ -189,6 +190,8 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     private PublishedManifest<RegionalManifest> runAttempt(VersionRequest request) {
+        // A version that cannot be archived would block the reads of the earlier ones.
+        log.awaitArchived(ArchiveScope.NEW_WRITE).join();
         String eventId = request.getEventId();
         VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
         PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);

@@ -112,8 +112,6 @@ final class VersionScheduler {
         if (event.isRunning()
                 || store.isClosed(eventId)
                 || !publisher.canPublish()
-                // A copy of the cell's disks would sign numbers that the lost cell has used.
-                || control.isIsolated()
                 || publisher.hasLostVersions(eventId)
                 || nowMillis < retryMillis.getOrDefault(eventId, 0L)) {
             return null;

@@ -15,7 +15,6 @@ import io.gridshed.core.region.proto.ActionSettings;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
@@ -292,8 +291,7 @@ class DeviceStatusReaderTest {
     @Test
     void reportsTheLongestLeaseOfALostCellUntilTheDeviceConfirmsItsReplacement() {
         advanceTo(END.minusSeconds(60));
-        applyChange(RegistryChange.newBuilder()
-                .setFinishRebuild(FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+        applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.newBuilder()));
 
         assertLongestLeaseUntilConfirmation();
     }
@@ -325,8 +323,7 @@ class DeviceStatusReaderTest {
                 .setEnrollDevices(EnrollDevices.newBuilder().addDevices(createDevice("unselected"))));
         assertThat(getLiveState("unselected").curtailment()).isNull();
 
-        applyChange(RegistryChange.newBuilder()
-                .setFinishRebuild(FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+        applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.newBuilder()));
 
         assertThat(getLiveState("unselected").curtailment())
                 .returns(Phase.RELEASE_UNCONFIRMED, Curtailment::phase)
@@ -340,8 +337,7 @@ class DeviceStatusReaderTest {
         advanceTo(END.plus(WINDOW).plus(Duration.ofMinutes(16)));
         assertThat(getLiveState().curtailment()).isNull();
 
-        applyChange(RegistryChange.newBuilder()
-                .setFinishRebuild(FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance())));
+        applyChange(RegistryChange.newBuilder().setFinishRebuild(FinishRebuild.newBuilder()));
 
         assertThat(getCurtailment().until()).isEqualTo(now.plus(Duration.ofMinutes(15)));
         confirmState(false);

@@ -12,7 +12,6 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -114,8 +113,7 @@ class RebuildDeliveryTest {
         control.applyRegistryChange(createEnrollment(2, 3)).join();
         control.applyRegistryChange(RegistryChange.newBuilder()
                         .setCenterSequence(3)
-                        .setFinishRebuild(
-                                FinishRebuild.newBuilder().setEarlierResults(EarlierResults.getDefaultInstance()))
+                        .setFinishRebuild(FinishRebuild.newBuilder())
                         .build())
                 .join();
     }

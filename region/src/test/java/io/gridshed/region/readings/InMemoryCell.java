@@ -70,7 +70,7 @@ class InMemoryCell extends FakeControlPlane implements AutoCloseable {
     }
 
     ForwardingReply receiveReadings(ForwardedReadings request) {
-        return new ForwardedReadingService(this, localSink).storeReadings(request);
+        return new ForwardedReadingService(this, localSink, log).storeReadings(request);
     }
 
     void restartFromSnapshot() throws IOException {

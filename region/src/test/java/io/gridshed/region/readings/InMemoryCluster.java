@@ -117,7 +117,7 @@ final class InMemoryCluster implements AutoCloseable {
     }
 
     private void deliverItems() {
-        while (center.getOutbox().countItems(REGIONS, Long.MAX_VALUE) > 0) {
+        while (center.getOutbox().countChanges(REGIONS, Long.MAX_VALUE) > 0) {
             cells.forEach(
                     cell -> center.getOutbox().findNextItem(cell.name, 0).ifPresent(item -> deliverItem(cell, item)));
         }

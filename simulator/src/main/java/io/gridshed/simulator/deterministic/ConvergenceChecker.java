@@ -79,7 +79,7 @@ record ConvergenceChecker(
     private Optional<String> findCenterWork(CenterState state) {
         return describeUnless(
                 state.getDirectory().getDeviceCount() == homes.size()
-                        && state.getOutbox().countItems(SimulatedCluster.REGIONS, Long.MAX_VALUE) == 0
+                        && state.getOutbox().countChanges(SimulatedCluster.REGIONS, Long.MAX_VALUE) == 0
                         && state.getEvents().listDeliveries().isEmpty(),
                 "the center has undelivered changes");
     }

@@ -212,19 +212,24 @@ final class SimulatedOperator {
     /**
      * Stops repeating the requests to a lost site, none of whose responses is still in transit. A cell loses the local
      * actions that the center has not merged, and the center the requests that are still pending.
+     *
+     * @param lossMicros what was acknowledged before this time must survive in any case
      */
-    void abandonRequests(String site) {
+    void abandonRequests(String site, long lossMicros, boolean isCenterLost) {
         lossCounts.add(site);
         for (Change change : changes) {
             if (change.isAbandoned || !change.operation.getSite().equals(site)) {
                 continue;
             }
             change.isAbandoned = true;
-            boolean isKept = change.operation.isAtCenter()
-                    ? change.operation.isAcknowledged() || isCancelInEffect(change)
-                    : change.localActionSequence
-                            <= cluster.readCenterState(
-                                    state -> state.getCells().getCell(site).getLocalActionSequence());
+            boolean isKept = change.operation.getAcknowledgedMicros() < lossMicros
+                    || (change.operation.isAtCenter()
+                            ? (lossMicros == Operation.NEVER && isCancelInEffect(change))
+                            : (!isCenterLost
+                                    && change.localActionSequence
+                                            <= cluster.readCenterState(state -> state.getCells()
+                                                    .getCell(site)
+                                                    .getLocalActionSequence())));
             if (!isKept) {
                 change.operation.forgetResponses();
                 change.records.stream()

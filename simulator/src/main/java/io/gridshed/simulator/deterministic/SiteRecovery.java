@@ -1,38 +1,44 @@
 package io.gridshed.simulator.deterministic;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Lists;
+import io.gridshed.archive.LogArchive;
+import io.gridshed.archive.LogRestorer;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.client.operator.CenterFence;
 import io.gridshed.client.operator.Outcome;
+import io.gridshed.core.center.CenterRecovery;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.region.readings.ReadingsStateMachine;
+import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
-import io.gridshed.simulator.deterministic.log.LogBackup;
 import io.gridshed.simulator.deterministic.log.LogGroup;
+import io.gridshed.simulator.deterministic.log.SimulatedArchive;
 import io.gridshed.simulator.deterministic.model.Operation;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.history.OperatorRecord;
-import java.util.HashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Takes backups, loses one site at a time, and restores or rebuilds it by the documented procedure. */
+/** Injects faults into the archive, loses a site or the center with a region, and restores them by the documented procedure. */
 final class SiteRecovery extends RequestSource {
     /** Exceeds the delay of any message of the lost site. */
     private static final long MIN_OUTAGE_MICROS = 7 * EventQueue.SECOND;
 
     private final RegistryRequests registry;
-    private final Map<String, LogBackup> backups = new HashMap<>();
-    private final Map<String, LogBackup> readingsBackups = new HashMap<>();
-    private boolean isRecovering;
+    private final Set<String> lostSites = new LinkedHashSet<>();
 
     /** Whether the regions have received the first import, which is not repeated after a restore. */
     private boolean isEnrolled;
@@ -42,60 +48,66 @@ final class SiteRecovery extends RequestSource {
         this.registry = registry;
     }
 
-    /** A site that does not answer keeps its earlier backup. */
-    void createBackup() {
-        exportLog(CENTER, LogKind.CENTER, backup -> backups.put(CENTER, backup));
-        for (String region : SimulatedCluster.REGIONS) {
-            exportLog(
-                    region,
-                    LogKind.READINGS,
-                    readings -> exportLog(region, LogKind.CONTROL, control -> {
-                        backups.put(region, control);
-                        readingsBackups.put(region, readings);
-                    }));
-        }
+    /** Makes the archive fail for one node or one site. */
+    void impairArchive() {
+        List<SimulatedServer<?>> site = cluster.getSite(chooseSite(0.5));
+        List<SimulatedServer<?>> servers = random.drawBoolean(0.3) ? List.of(random.chooseItem(site)) : site;
+        SimulatedArchive.Fault fault = random.chooseItem(List.of(SimulatedArchive.Fault.values()));
+        context.observer()
+                .writeTrace(() -> "archive has fault=" + fault + " for "
+                        + Lists.transform(servers, server -> server.host.getId()));
+        servers.forEach(server -> cluster.getArchive().setFault(server.host, fault));
+        context.scheduleRecovery(
+                5 * EventQueue.SECOND,
+                90 * EventQueue.SECOND,
+                () -> servers.forEach(server -> cluster.getArchive().clearFault(server.host)));
     }
 
-    void loseSite() {
+    void loseSites() {
         String site = chooseSite(0.6);
         isEnrolled |= SimulatedCluster.REGIONS.stream()
-                .allMatch(region -> cluster.getCellState(region).getRegistry().getDeviceCount() >= homes.size() / 2);
-        if (isRecovering || !isEnrolled || (site.equals(CENTER) && !backups.containsKey(CENTER))) {
+                .allMatch(region -> cluster.getCellState(region).getRegistry().getDeviceCount() >= homes.size() / 2
+                        && openArchive(region, LogKind.READINGS).getHead().getSequence() > 0
+                        && openArchive(region, LogKind.CONTROL).getHead().getSequence() > 0);
+        if (!lostSites.isEmpty() || !isEnrolled) {
             return;
         }
-        isRecovering = true;
-        context.observer().writeTrace(() -> "site=" + site + " is lost");
-        cluster.getSite(site).forEach(SimulatedServer::retireNode);
-        operator.getOpenTasks().add(site);
-        context.queue().scheduleTask(MIN_OUTAGE_MICROS, () -> {
-            operator.abandonRequests(site);
-            model.results.forgetVersions(site);
-            if (site.equals(CENTER)) {
-                registry.forgetPendingImports();
-                fenceCenter(SimulatedCluster.REGIONS);
-            } else {
-                replaceCell(site);
-            }
-        });
+        lostSites.add(site);
+        if (random.drawBoolean(0.3)) {
+            lostSites.add(CENTER);
+        }
+        for (String lost : lostSites) {
+            context.observer().writeTrace(() -> "site=" + lost + " is lost");
+            cluster.getSite(lost).forEach(SimulatedServer::retireNode);
+            operator.getOpenTasks().add(lost);
+        }
+        context.observer().countCaseIf(lostSites.size() > 1, Coverage.CENTER_LOST_WITH_CELL);
+        context.queue().scheduleTask(MIN_OUTAGE_MICROS, () -> restoreSites(site));
     }
 
-    private void exportLog(String site, LogKind kind, Consumer<LogBackup> listener) {
-        NodeProgram program = random.chooseItem(cluster.getSite(site)).getProgram();
-        program.process.scheduleTask(0, () -> {
-            var _ = program.getLog(kind)
-                    .createBackup()
-                    .thenAccept(backup -> program.process.scheduleTask(0, () -> {
-                        context.observer()
-                                .writeTrace(() ->
-                                        "site=" + site + " exports log=" + kind + " at index=" + backup.lastIndex());
-                        listener.accept(backup);
-                    }));
-        });
+    private void restoreSites(String site) {
+        Map<String, RegionStateMachine> cells = new TreeMap<>();
+        if (!site.equals(CENTER)) {
+            cells.put(site, replaceCell(site));
+        }
+        if (lostSites.contains(CENTER)) {
+            // Otherwise the cells have every acknowledged change.
+            operator.abandonRequests(
+                    CENTER,
+                    site.equals(CENTER) ? Operation.NEVER : findUnarchivedMicros(CENTER, LogKind.CENTER),
+                    /* isCenterLost= */ true);
+            registry.forgetPendingImports();
+            fenceCenter(
+                    SimulatedCluster.REGIONS.stream()
+                            .filter(region -> !region.equals(site))
+                            .toList(),
+                    cells);
+        }
     }
 
-    private void fenceCenter(List<String> remainingRegions) {
+    private void fenceCenter(List<String> remainingRegions, Map<String, RegionStateMachine> cells) {
         if (remainingRegions.isEmpty()) {
-            restoreCenter(new TreeMap<>());
+            restoreCenter(cells);
             return;
         }
         operator.fetchJson(
@@ -103,60 +115,137 @@ final class SiteRecovery extends RequestSource {
                 ApiCall.createCall("POST", CenterFence.PATH)
                         .withJson(new CenterFence(context.getNow().toEpochMilli(), /* centerRetired= */ true)),
                 CenterFence.class,
-                _ -> fenceCenter(remainingRegions.subList(1, remainingRegions.size())));
+                _ -> fenceCenter(remainingRegions.subList(1, remainingRegions.size()), cells));
     }
 
-    /** @param cells the present states of the regions that have answered so far */
+    /** @param cells the states of the lost regions, and of the others that have answered so far */
     private void restoreCenter(Map<String, RegionStateMachine> cells) {
         if (cells.size() < SimulatedCluster.REGIONS.size()) {
-            SimulatedCluster.REGIONS.forEach(
-                    region -> exportLog(region, LogKind.CONTROL, backup -> cells.put(region, loadCell(backup))));
+            SimulatedCluster.REGIONS.stream()
+                    .filter(region -> !cells.containsKey(region))
+                    .forEach(region -> readCell(region, state -> cells.put(region, state)));
             operator.retryLater("restore of the center", () -> restoreCenter(cells));
             return;
         }
-        LogBackup backup = requireNonNull(backups.get(CENTER));
         var center = new CenterStateMachine(new ResultVersionChains());
-        backup.restoreInto(center);
-        center.recoverFromCells(cells, Set.of(), context.getNow().toEpochMilli(), "Restored from a backup");
-        LogGroup log = cluster.getCenter().getFirst().logs.getFirst();
-        log.recreateLog(log.writeBackup(center, backup.lastIndex(), backup.startMillis()));
+        LogRestorer archive = replayArchive(CENTER, LogKind.CENTER, center);
+        center.recoverFromCells(
+                new CenterRecovery.Inputs(cells, lostSites, context.getNow().toEpochMilli(), /* isBackup= */ false));
+        recreateLog(CENTER, LogKind.CENTER, archive, center);
         cluster.getCenter().forEach(SimulatedServer::startReplacement);
         finishRecovery(CENTER, Coverage.CENTER_RESTORED);
+        lostSites.forEach(region -> rebuildCell(region, Coverage.CELL_RESTORED));
     }
 
-    private void replaceCell(String region) {
-        model.readings.addRebuild(region, Operation.NEVER);
+    private void readCell(String region, Consumer<RegionStateMachine> listener) {
+        CellProgram program = random.chooseItem(cluster.getCellPrograms(region));
+        program.process.scheduleTask(0, () -> {
+            var _ = program.getMainLog()
+                    .readBarrier()
+                    .thenRun(() -> program.process.scheduleTask(0, () -> {
+                        var copy = new RegionStateMachine();
+                        copy.restoreSnapshot(
+                                program.getState().captureSnapshot().iterator());
+                        listener.accept(copy);
+                    }));
+        });
+    }
+
+    private RegionStateMachine replaceCell(String region) {
+        boolean isCenterLost = lostSites.contains(CENTER);
+        boolean discardsArchive = !isCenterLost && random.drawBoolean(0.2);
+        long controlLossMicros = discardsArchive ? 0 : findUnarchivedMicros(region, LogKind.CONTROL);
+        operator.abandonRequests(region, controlLossMicros, isCenterLost);
+        model.readings.addLoss(region, discardsArchive ? 0 : findUnarchivedMicros(region, LogKind.READINGS));
         var recorder = new FinalStateRecorder(context, cluster, homes);
         recorder.recordRounds(region);
-        recorder.recordLostReadings(region);
-        List<LogGroup> logs = cluster.getCell(region).getFirst().logs;
-        LogBackup backup = random.drawBoolean(0.7) ? backups.get(region) : null;
-        if (backup == null) {
-            logs.forEach(log -> log.recreateLog(null));
+        var state = new RegionStateMachine();
+        var control = new ControlStateMachine(state);
+        ReadingsStateMachine readings = createReadings(region);
+        LogRestorer controlArchive = openArchive(region, LogKind.CONTROL);
+        LogRestorer readingsArchive = openArchive(region, LogKind.READINGS);
+        if (discardsArchive) {
+            model.results.forgetVersions(region);
+            recorder.recordLostReadings(region);
         } else {
-            RegionStateMachine state = loadCell(backup);
-            // A restore cancels the events of the backup in this region.
-            for (RegionEvent event : state.getEvents()) {
+            readingsArchive = replayArchive(region, LogKind.READINGS, readings);
+            controlArchive = replayArchive(region, LogKind.CONTROL, control);
+            state.detachFromCell(controlArchive.getRestoredIndex());
+            state.getEvents().stream().filter(RegionEvent::isCancelledLocally).forEach(event -> {
                 operator.recordPossibleChange(
                         Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null));
                 model.events.addCancel(new Operation(region, context.getNowMicros()), event.getEventId());
-            }
-            LogBackup readings = requireNonNull(readingsBackups.get(region));
-            state.detachFromCell(backup.lastIndex() + 1, readings.startMillis());
-            logs.getFirst()
-                    .recreateLog(logs.getFirst()
-                            .writeBackup(new ControlStateMachine(state), backup.lastIndex() + 1, backup.startMillis()));
-            logs.getLast().recreateLog(readings);
+            });
         }
-        context.observer().writeTrace(() -> "site=" + region + " is replaced from backup=" + backup);
+        recreateLog(region, LogKind.CONTROL, controlArchive, control);
+        recreateLog(region, LogKind.READINGS, readingsArchive, readings);
+        context.observer().writeTrace(() -> "site=" + region + " is replaced with discards_archive=" + discardsArchive);
         cluster.getCell(region).forEach(SimulatedServer::startReplacement);
-        rebuildCell(region, backup == null ? Coverage.CELL_REBUILT : Coverage.CELL_RESTORED);
+        if (!isCenterLost) {
+            rebuildCell(region, discardsArchive ? Coverage.CELL_REBUILT : Coverage.CELL_RESTORED);
+        }
+        return state;
+    }
+
+    private ReadingsStateMachine createReadings(String region) {
+        try {
+            var results = new ResultStore(getLog(region, LogKind.READINGS).writeSnapshot(_ -> {}));
+            return new ReadingsStateMachine(
+                    new ReadingGrid(SimulationParameters.READING_INTERVAL_SECONDS),
+                    new MemoryReadingStore(context.observer(), model.readings),
+                    results,
+                    results);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns when the first entry that the archive lacks was committed. Nothing that was acknowledged earlier may be lost. */
+    private long findUnarchivedMicros(String site, LogKind kind) {
+        long micros = getLog(site, kind)
+                .findCommitMicrosAfter(
+                        openArchive(site, kind).getHead().getPosition().getIndex());
+        context.observer().countCaseIf(micros != Operation.NEVER, Coverage.UNARCHIVED_ENTRY_LOST);
+        return micros;
+    }
+
+    private LogRestorer openArchive(String site, LogKind kind) {
+        try {
+            return LogRestorer.openArchive(new LogArchive(
+                    cluster.getArchive(), List.of(SimulatedConfiguration.SECRET), site, kind.getLogName()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private LogRestorer replayArchive(String site, LogKind kind, StateMachine stateMachine) {
+        LogRestorer archive = openArchive(site, kind);
+        getLog(site, kind).writeSnapshot(directory -> archive.replayArchive(stateMachine, directory));
+        return archive;
+    }
+
+    private void recreateLog(String site, LogKind kind, LogRestorer archive, StateMachine stateMachine) {
+        LogGroup log = getLog(site, kind);
+        try {
+            log.recreateLog(archive.startGeneration(
+                    log.writeSnapshot(stateMachine.captureSnapshot()),
+                    archive.getRestoredIndex(),
+                    context.getNow().toEpochMilli()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private LogGroup getLog(String site, LogKind kind) {
+        List<LogGroup> logs = cluster.getSite(site).getFirst().logs;
+        return kind == LogKind.READINGS ? logs.getLast() : logs.getFirst();
     }
 
     private void rebuildCell(String region, Coverage situation) {
         ApiCall call = ApiCall.createCall("POST", "/v1/regions/{region}/rebuild")
                 .withParameter("region", region)
-                .withParameter("exemptions_reconciled", true);
+                .withParameter("exemptions_reconciled", true)
+                .withParameter("scheduled_events", "keep");
         operator.sendChange(Description.ofDevices("rebuild_cell", List.of()), CENTER, call)
                 .addCompletionListener(response -> {
                     if (response.outcome() == Outcome.ACKNOWLEDGED) {
@@ -174,12 +263,6 @@ final class SiteRecovery extends RequestSource {
         context.observer().countCase(situation);
         cluster.getSite(site).forEach(SimulatedServer::finishRebuild);
         operator.getOpenTasks().remove(site);
-        isRecovering = false;
-    }
-
-    private static RegionStateMachine loadCell(LogBackup backup) {
-        var state = new RegionStateMachine();
-        backup.restoreInto(new ControlStateMachine(state));
-        return state;
+        lostSites.remove(site);
     }
 }

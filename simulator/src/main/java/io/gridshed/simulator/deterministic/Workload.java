@@ -64,8 +64,8 @@ final class Workload extends RequestSource {
         repeatInSomeSeeds(0.3, 6, exemptions::reuseIdempotencyKey);
         repeatInSomeSeeds(0.3, 8, medicalLists::sendRequest);
         repeatInSomeSeeds(0.4, 12, openAdr::sendRequest);
-        repeatInSomeSeeds(0.8, 6, recovery::createBackup);
-        repeatInSomeSeeds(0.5, 4, recovery::loseSite);
+        repeatInSomeSeeds(0.5, 6, recovery::impairArchive);
+        repeatInSomeSeeds(0.5, 4, recovery::loseSites);
         var races = new RaceSequences(dependencies, events, registry, exemptions, homeFaults, serverFaults);
         repeatInSomeSeeds(0.2, 6, races::extendEventDuringOutage);
         if (random.drawBoolean(0.8)) {

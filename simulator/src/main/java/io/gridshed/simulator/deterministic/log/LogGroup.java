@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.gridshed.archive.LogRestorer;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.proto.MemberList;
@@ -21,9 +22,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** One replicated log: its members' disks, their newest replicas, and the entries that any replica has applied. */
 public final class LogGroup {
@@ -41,6 +43,7 @@ public final class LogGroup {
 
     private final List<LogEntry> committedEntries = new ArrayList<>();
     private BiConsumer<byte[], AppliedEntry> commitListener = (_, _) -> {};
+    private final NavigableMap<Long, Long> commitMicrosByIndex = new TreeMap<>();
     private int snapshotCount;
 
     /** @param snapshotIntervalCount the entries between two snapshots of a replica */
@@ -109,17 +112,19 @@ public final class LogGroup {
         }
     }
 
-    public LogBackup writeBackup(StateMachine stateMachine, long lastIndex, long startMillis) {
-        return new LogBackup(lastIndex, startMillis, writeSnapshot(stateMachine.captureSnapshot()));
+    /** Returns when the first entry with content after {@code index} was applied, or {@link Long#MAX_VALUE} if there is none. */
+    public long findCommitMicrosAfter(long index) {
+        return commitMicrosByIndex.tailMap(index, false).values().stream()
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
-    /** Creates the log anew on all members, which are powered off: from {@code backup}, or empty if that is null. */
-    public void recreateLog(@Nullable LogBackup backup) {
+    /** Creates the log anew on all members, which are powered off. */
+    public void recreateLog(LogRestorer.RestoredLog restored) {
         var disk = new ReplicaDisk();
-        if (backup != null) {
-            disk.term = 1;
-            disk.storeSnapshot(new ReplicaDisk.Snapshot(disk.term, backup.lastIndex(), backup.directory()));
-        }
+        disk.term = restored.term();
+        disk.storeSnapshot(new ReplicaDisk.Snapshot(disk.term, restored.lastIndex(), restored.snapshotDirectory()));
+        commitMicrosByIndex.clear();
         disks.replaceAll((_, _) -> disk.createCopy());
         backups.replaceAll((_, _) -> disk.createCopy());
         recoveringIds.clear();
@@ -151,7 +156,7 @@ public final class LogGroup {
         return replicas.values();
     }
 
-    Path writeSnapshot(StateMachine.Snapshot snapshot) {
+    public Path writeSnapshot(StateMachine.Snapshot snapshot) {
         try {
             Path snapshotDirectory = Files.createDirectories(directory.resolve("snapshot-" + snapshotCount++));
             snapshot.writeTo(snapshotDirectory);
@@ -177,7 +182,8 @@ public final class LogGroup {
         return false;
     }
 
-    void reportCommit(byte[] content, AppliedEntry applied) {
+    void reportCommit(byte[] content, AppliedEntry applied, long nowMicros) {
+        commitMicrosByIndex.put(applied.index(), nowMicros);
         commitListener.accept(content, applied);
     }
 

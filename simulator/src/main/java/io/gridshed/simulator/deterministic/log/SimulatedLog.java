@@ -95,12 +95,6 @@ public final class SimulatedLog implements ReplicatedLog {
         drawProposalDelayMicros = drawDelayMicros;
     }
 
-    /** Writes a snapshot that holds every entry committed before the call. */
-    public CompletableFuture<LogBackup> createBackup() {
-        long startMillis = process.getTrueMicros() / 1000;
-        return readBarrier().thenApply(_ -> group.writeBackup(stateMachine, applied.index(), startMillis));
-    }
-
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
@@ -348,7 +342,7 @@ public final class SimulatedLog implements ReplicatedLog {
         byte[] result = content == null ? NO_RESULT : stateMachine.applyEntry(index, content);
         applied = new LogPosition(entry.term(), index);
         if (group.recordAppliedEntry(index, entry) && content != null) {
-            group.reportCommit(content, new AppliedEntry(index, result));
+            group.reportCommit(content, new AppliedEntry(index, result), process.getTrueMicros());
         }
         if (index - capturedIndex >= group.snapshotIntervalCount) {
             takeSnapshot();

@@ -68,7 +68,7 @@ public final class Operation {
         return committedMicros;
     }
 
-    long getAcknowledgedMicros() {
+    public long getAcknowledgedMicros() {
         return acknowledgedMicros;
     }
 

@@ -31,6 +31,7 @@ public final class ReadingModel {
     private final Set<CommittedValue> committedValues = new HashSet<>();
     private final Set<Key> lostKeys = new HashSet<>();
     private final Map<String, Long> rebuildMicrosByRegion = new HashMap<>();
+    private final Map<String, Long> lossMicrosByRegion = new HashMap<>();
 
     ReadingModel(RegistryModel registry) {
         this.registry = registry;
@@ -53,6 +54,12 @@ public final class ReadingModel {
 
     public void addCorrection(Operation operation, Key key, int wattHours) {
         getCorrections(key).addWrite(operation, Optional.of(wattHours));
+    }
+
+    /** Records that the region's cell has lost the readings that it committed from {@code startMicros} on. */
+    public void addLoss(String region, long startMicros) {
+        lossMicrosByRegion.merge(region, startMicros, Math::min);
+        addRebuild(region, Operation.NEVER);
     }
 
     /** Records that the region's cell was lost, and that its replacement serves from {@code nowMicros}. */
@@ -107,7 +114,8 @@ public final class ReadingModel {
         }
         long storedMicros = upload.acknowledgedMicros() - MAX_REPLY_DELAY_MICROS;
         return registry.findRegions(key.deviceId()).stream()
-                .anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L));
+                .anyMatch(region -> storedMicros < rebuildMicrosByRegion.getOrDefault(region, 0L)
+                        && upload.acknowledgedMicros() >= lossMicrosByRegion.getOrDefault(region, 0L));
     }
 
     private Register<Optional<Integer>> getCorrections(Key key) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventLink;
@@ -13,25 +14,23 @@ import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.PolledOrigin;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.SnapshotPart;
-import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a restored center gets back from the records that the cells keep for it. */
-class RecoveryRecordsTest {
+/** What a restored center gets back from the cells, if its archive lacks every decision. */
+class DecisionCopiesTest {
     private static final long START_MILLIS = CenterFixture.START_MILLIS;
     private static final long END_MILLIS = START_MILLIS + 3_600_000;
     private static final OpenAdrObject POLLED_EVENT = OpenAdrObject.newBuilder()
@@ -43,7 +42,11 @@ class RecoveryRecordsTest {
             .build();
 
     private final CenterFixture center = new CenterFixture();
-    private final List<SnapshotRecord> backup = center.state.captureSnapshot().toList();
+
+    @BeforeEach
+    void archiveCenter() {
+        center.archiveCenter();
+    }
 
     @Test
     void recoversTheNameScopeAndQuoteOfALaterEvent() {
@@ -65,6 +68,7 @@ class RecoveryRecordsTest {
         center.deliverEvents("north");
 
         restoreCenter();
+        center.deliverEvents("north");
 
         assertThat(center.getProgress(center.submitRequest(createEventRequest()))
                         .effectiveRegions())
@@ -79,11 +83,9 @@ class RecoveryRecordsTest {
         center.deliverEvents("north");
         Decision cancel = center.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
-        while (center.deliverNextItem("south")) {
-            assertThat(center.getProgress(cancel).pendingRegions()).containsExactly("north");
-        }
+        center.copyDecisions("south");
 
-        center.restoreCenter(backup);
+        center.restoreCenter();
         center.deliverEvents("north");
 
         assertThat(center.getCell("north")
@@ -119,10 +121,11 @@ class RecoveryRecordsTest {
         center.submitRequest(createAmendRequest(50));
         center.deliverEvents("south");
         if (hasRecords) {
+            center.copyDecisions("north", "south");
             center.deliverAllItems();
         }
 
-        center.restoreCenter(backup);
+        center.restoreCenter();
         center.deliverEvents("north", "south");
 
         assertThat(getSpec("north", "E1").getTargetWatts()).isEqualTo(25);
@@ -185,14 +188,12 @@ class RecoveryRecordsTest {
     void startsNoRecoveredShareInARegionThatWasLostWithTheCenter() {
         center.submitRequest(createTwoRegionRequest());
         center.deliverEvents("north", "south");
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
         center.createCell("north", "empty");
 
-        center.state = new CenterState(new ResultVersionChains());
-        backup.forEach(center.state::restoreRecord);
-        center.state.recoverFromCells(
-                Maps.toMap(CenterFixture.REGIONS, center::getCell), Set.of(), center.nowMillis, "");
-        center.rebuildCell("north");
+        center.recoverCenter(Maps.toMap(CenterFixture.REGIONS, center::getCell), Set.of());
+        rebuildWithoutEvents(center.createCell("north", "empty"));
         center.deliverEvents("north", "south");
 
         assertThat(getEvent().getSharesOrThrow("north").getIsCancelledLocally()).isTrue();
@@ -208,17 +209,13 @@ class RecoveryRecordsTest {
                 center.getCell("north").captureSnapshot().toList();
         center.submitRequest(createTwoRegionRequest());
         center.deliverEvents("north", "south");
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
         cancelLocally("north");
 
-        center.state = new CenterState(new ResultVersionChains());
-        backup.forEach(center.state::restoreRecord);
-        center.state.recoverFromCells(
-                Map.of("north", CenterFixture.loadCell(cellBackup), "south", center.getCell("south")),
-                Set.of("north"),
-                center.nowMillis,
-                "");
-        restoreCell("north", cellBackup);
+        center.recoverCenter(
+                Map.of("north", CenterFixture.loadCell(cellBackup), "south", center.getCell("south")), Set.of("north"));
+        rebuildWithoutEvents(center.restoreCell("north", cellBackup));
         center.deliverEvents("north", "south");
 
         assertThat(center.getCell("north").findEvent("E1").filter(RegionEvent::isRunning))
@@ -254,26 +251,24 @@ class RecoveryRecordsTest {
     void keepsAnAmendThatOnlyALostCellHadApplied(boolean isLostWithCenter) {
         center.submitRequest(createEventRequest());
         center.deliverEvents("north");
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
-        List<SnapshotRecord> centerBackup = center.state.captureSnapshot().toList();
+        center.archiveCenter();
         List<SnapshotPart> cellBackup =
                 center.getCell("north").captureSnapshot().toList();
         center.submitRequest(createAmendRequest(100));
         center.deliverEvents("north");
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
 
         if (isLostWithCenter) {
-            center.state = new CenterState(new ResultVersionChains());
-            centerBackup.forEach(center.state::restoreRecord);
-            center.state.recoverFromCells(
+            center.recoverCenter(
                     Map.of("north", CenterFixture.loadCell(cellBackup), "south", center.getCell("south")),
-                    Set.of("north"),
-                    center.nowMillis,
-                    "");
+                    Set.of("north"));
             restoreCell("north", cellBackup);
         } else {
             restoreCell("north", cellBackup);
-            center.restoreCenter(centerBackup);
+            center.restoreCenter();
         }
         center.deliverEvents("north");
 
@@ -281,48 +276,6 @@ class RecoveryRecordsTest {
         assertThat(center.getProgress(center.submitRequest(createAmendRequest(100)))
                         .refusedRegions())
                 .isEmpty();
-    }
-
-    @Test
-    void copiesTheDecisionOfACancelAllWithoutTheScopesOfItsEvents() {
-        List<String> feeders =
-                IntStream.range(0, 5000).mapToObj(index -> "feeder-" + index).toList();
-        for (String eventId : List.of("E1", "E2")) {
-            OperatorRequest.Builder creation = createEventRequest().setRequestId(eventId);
-            creation.getCreateEventBuilder()
-                    .getEventBuilder()
-                    .setEventId(eventId)
-                    .getScopeBuilder()
-                    .addAllFeeders(feeders);
-            center.submitRequest(creation);
-        }
-        center.deliverEvents("north");
-        OperatorRequest.Builder cancel =
-                OperatorRequest.newBuilder().setTokenId("t-1").setCancelEvents(CancelEvents.getDefaultInstance());
-        center.submitRequest(cancel);
-
-        restoreCenter();
-        center.deliverEvents("north");
-
-        Decision recovered = center.state.findDecision(cancel.getRequestId()).orElseThrow();
-        assertThat(recovered.getSerializedSize()).isLessThan(1000);
-        assertThat(center.getProgress(recovered).effectiveRegions()).containsExactly("north");
-    }
-
-    @Test
-    void countsNoRecordAsAPendingChange() {
-        Outbox outbox = center.state.getOutbox();
-        center.submitRequest(createAmendRequest(100));
-
-        assertThat(outbox.countItems(List.of("north"), Long.MAX_VALUE)).isPositive();
-        assertThat(outbox.countChanges(List.of("north"), Long.MAX_VALUE)).isZero();
-        assertThat(outbox.computeBacklog(List.of("north"), outbox.getLastSequence()))
-                .isZero();
-
-        center.importDevices("north", "H1", "d1");
-
-        assertThat(outbox.computeBacklog(List.of("north"), outbox.getLastSequence()))
-                .isPositive();
     }
 
     @Test
@@ -352,8 +305,7 @@ class RecoveryRecordsTest {
     @Test
     void forgetsARequestWhoseEventReachedNoRegion() {
         createPolledEvent();
-
-        restoreCenter();
+        center.restoreCenter();
 
         assertThat(findPolledEvent()).isEmpty();
         assertThat(center.state.findDecision("create")).isEmpty();
@@ -377,24 +329,28 @@ class RecoveryRecordsTest {
         OpenAdrObject.Builder program = OpenAdrObject.newBuilder().setId("op-1").setChangeCount(1);
         center.submitRequest(OperatorRequest.newBuilder()
                 .setOpenadrChange(OpenAdrChange.newBuilder().setObject(program)));
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
         center.submitRequest(OperatorRequest.newBuilder()
                 .setOpenadrChange(OpenAdrChange.newBuilder()
                         .setObject(program.setChangeCount(2).setIsDeleted(true))));
 
-        center.restoreCenter(center.state.captureSnapshot().toList());
+        center.archiveCenter();
+        center.restoreCenter();
 
         assertThat(center.state.getOpenAdr().listAllObjects()).isEmpty();
     }
 
     private void restoreCenter() {
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
-        center.restoreCenter(backup);
+        center.restoreCenter();
     }
 
     private void restoreCell(String region, List<SnapshotPart> cellBackup) {
         center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(center.restoreCell(region, cellBackup)));
         center.sendEpoch(region);
+        center.copyDecisions("north", "south");
         center.deliverAllItems();
     }
 
@@ -451,5 +407,15 @@ class RecoveryRecordsTest {
                 .setRequestId("amend-" + targetWatts)
                 .setTokenId("t-1")
                 .setAmendEvent(AmendEvent.newBuilder().setEventId("E1").setTargetWatts(targetWatts));
+    }
+
+    private void rebuildWithoutEvents(CellIdentity cell) {
+        assertThat(center.state.getCells().getCell(cell.getRegion()).getWasLostWithCenter())
+                .as("the rebuild needs a confirmation")
+                .isTrue();
+        center.submitRequest(
+                OperatorRequest.newBuilder().setRebuildCell(cell.toBuilder().setCancelsEvents(true)));
+        center.sendEpoch(cell.getRegion());
+        center.deliverAllItems();
     }
 }

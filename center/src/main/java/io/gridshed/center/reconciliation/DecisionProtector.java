@@ -1,0 +1,40 @@
+package io.gridshed.center.reconciliation;
+
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.core.center.DecisionCopies;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.replication.ArchiveScope;
+import io.gridshed.server.task.Signal;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. */
+record DecisionProtector(CenterReplica replica, RegionLinks links) {
+    /** Together below the delay after which the CLI repeats a request at another node. */
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofMillis(150);
+
+    private static final Duration COPY_TIMEOUT = Duration.ofMillis(400);
+
+    CompletableFuture<?> protectDecision(Decision decision) {
+        return CompletableFuture.runAsync(() -> awaitProtection(decision), Thread::startVirtualThread);
+    }
+
+    private void awaitProtection(Decision decision) {
+        var stored = new Signal(replica.getWaiter());
+        var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
+        try {
+            if (stored.awaitNotification(ARCHIVE_TIMEOUT)) {
+                return;
+            }
+            for (RegionLink link : links.listLinks()) {
+                var _ = link.applyChange(replica.readState(
+                                state -> DecisionCopies.createMessage(state, link.getRegion(), decision)))
+                        .thenAccept(result -> RejectedChangeException.checkAccepted(link.getRegion(), result))
+                        .thenRun(stored::notifyWaiter);
+            }
+            stored.awaitNotification(COPY_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

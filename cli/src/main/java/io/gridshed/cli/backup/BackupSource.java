@@ -1,0 +1,65 @@
+package io.gridshed.cli.backup;
+
+import io.gridshed.archive.LogRestorer;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.server.log.SnapshotArchives;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.LogMigrations;
+import io.gridshed.server.node.SystemTimeSource;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+
+/** Restores each log from its snapshot in a backup. */
+record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher cipher, int readingIntervalS)
+        implements RestoreSource {
+    static BackupSource openBackup(ClusterDirectory cluster, Path backupDirectory) {
+        ClusterSecrets secrets = cluster.getSecrets();
+        BackupManifest manifest = BackupManifest.readManifest(backupDirectory);
+        Instant now = SystemTimeSource.INSTANCE.getInstant();
+        // New epochs come from this clock.
+        Checks.checkInput(
+                now.isAfter(manifest.startedAt()),
+                "This machine's clock, %s, is behind the backup's started_at=%s".formatted(now, manifest.startedAt()));
+        BackupCipher cipher = BackupCipher.readCiphers(secrets).stream()
+                .filter(candidate -> candidate.computeSecretHash().equals(manifest.secretSha256()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "%s lacks the secret of %s. The backup is of another cluster, or the file predates a rotation."
+                                .formatted(secrets.getBackupSecretFile(), backupDirectory)));
+        return new BackupSource(
+                backupDirectory, manifest, cipher, cluster.readConfig().readingIntervalS());
+    }
+
+    @Override
+    public void checkLog(String site, LogKind log, LogRestorer archive) throws IOException {
+        manifest.verifyArchive(backupDirectory, site, log);
+    }
+
+    @Override
+    public long loadLog(String site, LogKind log, LogRestorer archive, StateMachine stateMachine, Path directory)
+            throws IOException {
+        Path plaintext = directory.resolveSibling("backup.zip");
+        cipher.decryptFile(BackupManifest.getArchiveFile(backupDirectory, site, log), plaintext);
+        long lastIndex = SnapshotArchives.extractArchive(plaintext, directory);
+        Files.delete(plaintext);
+        LogMigrations.restoreSnapshot(log, stateMachine, directory, directory.resolveSibling("."), readingIntervalS);
+        return lastIndex + 1;
+    }
+
+    @Override
+    public void detachCell(RegionStateMachine state, long logIndex) {
+        state.detachFromCell(logIndex, manifest.startedAt().toEpochMilli());
+    }
+
+    @Override
+    public boolean isBackup() {
+        return true;
+    }
+}

@@ -1,0 +1,32 @@
+package io.gridshed.cli.backup;
+
+import io.gridshed.archive.LogRestorer;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.server.node.LogKind;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Where the logs of a restore come from. */
+interface RestoreSource {
+    /** Throws unless this source may replace the log whose archive is {@code archive}. */
+    void checkLog(String site, LogKind log, LogRestorer archive) throws IOException;
+
+    /**
+     * Gives the empty {@code stateMachine} its state, and returns an index above that of its last entry.
+     *
+     * @param directory an empty one, for files that the state machine may link to
+     */
+    long loadLog(String site, LogKind log, LogRestorer archive, StateMachine stateMachine, Path directory)
+            throws IOException;
+
+    /** Turns a loaded control state into that of a cell that awaits its rebuild. */
+    default void detachCell(RegionStateMachine state, long logIndex) {
+        state.detachFromCell(logIndex);
+    }
+
+    /** Returns whether the source lacks changes that the archive would have, such as key rotations. */
+    default boolean isBackup() {
+        return false;
+    }
+}

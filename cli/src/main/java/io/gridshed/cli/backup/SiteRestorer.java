@@ -1,0 +1,255 @@
+package io.gridshed.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
+import com.google.common.io.MoreFiles;
+import io.gridshed.archive.Archiver;
+import io.gridshed.archive.LogRestorer;
+import io.gridshed.archive.ObjectStore;
+import io.gridshed.archive.proto.ArchiveHead;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.cli.process.ClusterMonitor;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.CenterFence;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.core.center.CenterRecovery;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.region.control.ControlStateMachine;
+import io.gridshed.region.readings.ReadingsStateMachine;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.region.results.ResultStore;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.archive.ArchiveLocations;
+import io.gridshed.server.archive.ClusterArchive;
+import io.gridshed.server.log.SnapshotArchives;
+import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.SystemTimeSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Creates the logs of some sites' nodes, each as a new generation of its archive. A failure before the last step leaves no node directory. */
+final class SiteRestorer {
+    /** A site that has written nothing to the archive for this long counts as stopped. */
+    private static final Duration SILENCE_TIMEOUT = Archiver.HEARTBEAT_INTERVAL.multipliedBy(2);
+
+    private final ClusterDirectory cluster;
+    private final ClusterConfig config;
+    private final RestoreSource source;
+    private final PrintWriter progress;
+    private final Path stagingDirectory;
+    private final Table<String, LogKind, LogRestorer> archives = HashBasedTable.create();
+    private final List<StagedLog> stagedLogs = new ArrayList<>();
+    private final Map<String, RegionStateMachine> cells = new TreeMap<>();
+    private final long nowMillis = SystemTimeSource.INSTANCE.getEpochMillis();
+
+    private record StagedLog(String site, LogKind log, long lastIndex, Path snapshotDirectory) {}
+
+    SiteRestorer(ClusterDirectory cluster, RestoreSource source, PrintWriter progress) {
+        this.cluster = cluster;
+        this.source = source;
+        this.progress = progress;
+        config = cluster.readConfig();
+        stagingDirectory = cluster.resolvePath("restore-staging");
+    }
+
+    void restoreSites(Set<String> sites) throws IOException, InterruptedException {
+        checkNodesAreGone(sites);
+        try (ObjectStore store = ArchiveLocations.openStore(config, cluster.getSecrets())) {
+            openArchives(sites, new ClusterArchive(store, config, cluster.getSecrets()));
+            DurableFiles.deleteTree(stagingDirectory);
+            ClusterDirectory.createPrivateDirectories(stagingDirectory);
+            for (String region : Iterables.filter(config.getRegionNames(), sites::contains)) {
+                stageCell(region);
+            }
+            if (sites.contains(ClusterConfig.CENTER)) {
+                stageCenter(sites);
+            }
+            for (StagedLog staged : stagedLogs) {
+                createLogs(staged);
+            }
+            for (NodeConfig node : listNodes(sites)) {
+                Path nodeDirectory = cluster.getNodeDirectory(node.id());
+                MoreFiles.createParentDirectories(nodeDirectory);
+                Files.move(getStagedDirectory(node), nodeDirectory, StandardCopyOption.ATOMIC_MOVE);
+            }
+            DurableFiles.syncPath(cluster.resolvePath("nodes"));
+        } finally {
+            DurableFiles.deleteTree(stagingDirectory);
+        }
+    }
+
+    static void printNextSteps(Set<String> sites, PrintWriter output) {
+        output.println("Restored " + sites + ". Start their nodes.");
+        if (!Set.of(ClusterConfig.CENTER).containsAll(sites)) {
+            output.println("A restored region serves no device until 'gridshed region rebuild'.");
+        }
+    }
+
+    private void checkNodesAreGone(Set<String> sites) {
+        sites.forEach(config::checkSite);
+        List<String> nodeIds = listNodes(sites).stream().map(NodeConfig::id).toList();
+        try (var monitor = new ClusterMonitor(cluster, config)) {
+            Set<String> runningIds = new TreeSet<>(monitor.getNodes(nodeIds).keySet());
+            Checks.checkInput(
+                    runningIds.isEmpty(),
+                    "nodes=" + runningIds + " are running. Stop every node of a site before you restore it.");
+        }
+        for (String nodeId : nodeIds) {
+            Path nodeDirectory = cluster.getNodeDirectory(nodeId);
+            Checks.checkInput(!Files.exists(nodeDirectory), nodeDirectory + " exists. Move it away first.");
+        }
+    }
+
+    /** Refuses an archive that a running site still writes to, which may have other hosts than this configuration's. */
+    private void openArchives(Set<String> sites, ClusterArchive clusterArchive)
+            throws IOException, InterruptedException {
+        for (String site : sites) {
+            for (LogKind log : clusterArchive.listLogs(site)) {
+                archives.put(site, log, LogRestorer.openArchive(clusterArchive.openLog(site, log)));
+                source.checkLog(site, log, getArchive(site, log));
+            }
+        }
+        long lastWriteMillis = archives.values().stream()
+                .mapToLong(archive -> archive.getHead().getTimeMillis())
+                .max()
+                .orElseThrow();
+        Thread.sleep(Math.clamp(
+                lastWriteMillis + SILENCE_TIMEOUT.toMillis() - SystemTimeSource.INSTANCE.getEpochMillis(),
+                0,
+                SILENCE_TIMEOUT.toMillis()));
+        for (Table.Cell<String, LogKind, LogRestorer> opened : archives.cellSet()) {
+            ArchiveHead head = LogRestorer.openArchive(
+                            clusterArchive.openLog(opened.getRowKey(), opened.getColumnKey()))
+                    .getHead();
+            Checks.checkInput(
+                    head.equals(opened.getValue().getHead()),
+                    "node=%s of site=%s still writes to the archive, so another deployment of it is running"
+                            .formatted(head.getWriter(), opened.getRowKey()));
+        }
+    }
+
+    private void stageCell(String region) throws IOException {
+        progress.println("Restoring " + region);
+        var state = new RegionStateMachine();
+        var control = new ControlStateMachine(state);
+        long lastIndex = loadLog(region, LogKind.CONTROL, control);
+        source.detachCell(state, lastIndex);
+        stageLog(region, LogKind.CONTROL, lastIndex, control);
+        cells.put(region, state);
+
+        var grid = new ReadingGrid(config.readingIntervalS());
+        // A failed write of the store also fails its snapshot.
+        try (var store = new SegmentStore(createDirectory(), grid, SegmentStore.DEFAULT_MEMTABLE_BYTES, _ -> {})) {
+            var results = new ResultStore(createDirectory());
+            var readings = new ReadingsStateMachine(grid, store, results, results);
+            stageLog(region, LogKind.READINGS, loadLog(region, LogKind.READINGS, readings), readings);
+        }
+    }
+
+    private void stageCenter(Set<String> restoredSites) throws IOException {
+        progress.println("Restoring " + ClusterConfig.CENTER);
+        var center = new CenterStateMachine(new ResultVersionChains());
+        long lastIndex = loadLog(ClusterConfig.CENTER, LogKind.CENTER, center);
+        for (String region : config.getRegionNames()) {
+            if (!restoredSites.contains(region)) {
+                cells.put(region, readSurvivingCell(region));
+            }
+        }
+        try {
+            center.recoverFromCells(new CenterRecovery.Inputs(cells, restoredSites, nowMillis, source.isBackup()));
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        stageLog(ClusterConfig.CENTER, LogKind.CENTER, lastIndex, center);
+    }
+
+    /** Makes the cell reject the lost center, and then reads its state. */
+    private RegionStateMachine readSurvivingCell(String region) throws IOException {
+        Path file = createDirectory().resolve("control.zip");
+        try (var client =
+                OperatorClient.connectToSite(cluster, config.getVoters(region), OperatorClient.DEFAULT_RETRY_TIMEOUT)) {
+            client.sendRequest(
+                    ApiRequest.createRequest("POST", CenterFence.PATH)
+                            .withJson(new CenterFence(nowMillis, /* centerRetired= */ true)),
+                    CenterFence.class);
+            new SnapshotDownloader(
+                            cluster,
+                            (body, target) -> Files.copy(body, target, StandardCopyOption.REPLACE_EXISTING),
+                            progress)
+                    .downloadArchive(region, LogKind.CONTROL, file);
+        } catch (ProblemException e) {
+            throw new IOException(
+                    "The center needs the present state of region=%s. Make it reachable, or restore it too. %s"
+                            .formatted(region, e.getMessage()),
+                    e);
+        }
+        Path directory = createDirectory();
+        SnapshotArchives.extractArchive(file, directory);
+        var state = new RegionStateMachine();
+        new ControlStateMachine(state).restoreSnapshot(directory);
+        return state;
+    }
+
+    private long loadLog(String site, LogKind log, StateMachine stateMachine) throws IOException {
+        return source.loadLog(site, log, getArchive(site, log), stateMachine, createDirectory());
+    }
+
+    private void stageLog(String site, LogKind log, long lastIndex, StateMachine stateMachine) throws IOException {
+        Path directory = createDirectory();
+        stateMachine.captureSnapshot().writeTo(directory);
+        stagedLogs.add(new StagedLog(site, log, lastIndex, directory));
+    }
+
+    private void createLogs(StagedLog staged) throws IOException {
+        LogRestorer.RestoredLog restored = getArchive(staged.site(), staged.log())
+                .startGeneration(staged.snapshotDirectory(), staged.lastIndex(), nowMillis);
+        for (NodeConfig node : staged.log().getMembers(config, staged.site())) {
+            Path nodeDirectory = ClusterDirectory.createPrivateDirectories(getStagedDirectory(node));
+            RaftLog.restoreGroup(
+                    staged.log().getOptions(config, node, cluster.getSecrets(), nodeDirectory),
+                    restored.term(),
+                    restored.lastIndex(),
+                    directory -> DurableFiles.linkTree(restored.snapshotDirectory(), directory));
+        }
+    }
+
+    private LogRestorer getArchive(String site, LogKind log) {
+        return requireNonNull(archives.get(site, log));
+    }
+
+    private Path createDirectory() throws IOException {
+        return Files.createTempDirectory(stagingDirectory, "snapshot");
+    }
+
+    private Path getStagedDirectory(NodeConfig node) {
+        return stagingDirectory.resolve("nodes").resolve(node.id());
+    }
+
+    private List<NodeConfig> listNodes(Set<String> sites) {
+        return config.nodes().stream()
+                .filter(node -> sites.contains(node.site()))
+                .toList();
+    }
+}

@@ -1,0 +1,65 @@
+package io.gridshed.core.center;
+
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.DecisionCopy;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.region.proto.RegistryChange;
+import java.util.Optional;
+
+/**
+ * Copies of the decisions that a client learns of while the archive is unavailable. The cells keep them, so that a restored
+ * center still refuses a refused request, and does not repeat an accepted one.
+ */
+public final class DecisionCopies {
+    private DecisionCopies() {}
+
+    /** Returns the message that gives {@code region} the decision, and the OpenADR documents of its events. */
+    public static RegistryChange createMessage(CenterState center, String region, Decision decision) {
+        DecisionCopy.Builder copy = DecisionCopy.newBuilder().setDecision(decision);
+        OpenAdrTable openAdr = center.getOpenAdr();
+        for (EventRecord event : decision.getEventsList()) {
+            openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, event.getEventId())
+                    .ifPresent(object -> {
+                        openAdr.findObject(OpenAdrObject.Type.TYPE_PROGRAM, object.getParentId())
+                                .ifPresent(copy::addOpenadrObjects);
+                        copy.addOpenadrObjects(object);
+                    });
+        }
+        return RegistryChange.newBuilder()
+                .setCenterSequence(center.getOutbox().getLastSequence())
+                .setFence(center.getCells().getFence(region))
+                .setStoreDecisionCopy(copy.build().toByteString())
+                .build();
+    }
+
+    /** Adds the decision, and takes its events and documents unless the center has newer ones. */
+    static void mergeCopy(CenterState center, ByteString content) {
+        DecisionCopy copy = parseMessage(DecisionCopy.parser(), content.toByteArray(), "A copy of a decision");
+        if (center.findDecision(copy.getDecision().getRequestId()).isPresent()) {
+            return;
+        }
+        center.recoverDecision(copy.getDecision());
+        EventTable events = center.getEvents();
+        for (EventRecord decided : copy.getDecision().getEventsList()) {
+            Optional<EventRecord> known = events.findEvent(decided.getEventId());
+            if (decided.getRevision() > known.map(EventRecord::getRevision).orElse(0)) {
+                events.putEvent(decided.toBuilder()
+                        .setEventNumber(known.map(EventRecord::getEventNumber)
+                                .orElseGet(() -> events.listEvents().size() + 1L))
+                        .build());
+            }
+        }
+        for (OpenAdrObject object : copy.getOpenadrObjectsList()) {
+            if (center.getOpenAdr()
+                    .findObject(object.getType(), object.getId())
+                    .filter(known -> known.getChangeCount() > object.getChangeCount())
+                    .isEmpty()) {
+                center.getOpenAdr().putObject(object);
+            }
+        }
+    }
+}
