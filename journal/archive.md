@@ -17,3 +17,45 @@ journal, 42 came from restores and rebuilds, 25 of them with a wrong payment or 
 4. **A restore takes the next record number, in a higher generation.** The earlier nodes can then archive nothing, and so, by 2,
    acknowledge nothing that the restored site lacks.
 5. **The archived readings log refers only to archived control entries.**
+
+`model/archive.pml` checks 1, 2 and 4 in 188,585 states, and finds each of five injected bugs.
+
+## Options
+
+These were decided by reasoning. Only the chosen one of each was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Source of the entries | A 32 MiB buffer on every voter, and a snapshot after an overflow | Ratis's segments: an outage would have to stop their deletion, and fill the disk |
+| Who writes | Any voter, with a conditional write | Only the leader: a follower that answers a request would need an RPC, and a deposed leader a fence anyway |
+| Detecting a rollback | The fingerprint of the archive's last entry, kept in local snapshots for 50,000 entries | The index: a site regains it in seconds. The term: a rolled-back site reuses it. A marker entry per leader: a new kind of entry in three logs |
+| A log's generation | The upper 32 bits of its Raft term | A field in three state machines |
+| Effect of a conflict | No more archiving, and the center stops using the cell | Halting: a fault of the archive could then stop an emergency |
+| A restored cell's registry | The rebuild's full transfer from the center, which an empty cell and a time reset need anyway | Keeping outbox items until the cell has archived them: every exemption would need a second confirmation |
+| Refusals | The archive or, after 150 ms without it, a copy in any cell | The archive alone: an outage and then the loss of the center would let a refused request succeed, which the earlier recovery records prevented |
+
+## What remains of the merge
+
+`CenterRecovery` takes unions, `EventRecovery` the newest revisions, and `DecisionCopies` replaces the recovery records for outages of the
+archive. Epochs and outbox sequences still jump to the clock, because a backup needs that. `LostResults` still reads what an earlier
+release's restore has stored; deleting it would let a restatement credit an interval twice.
+
+## Wrong guesses
+
+- `cluster init --hosts` first refused to run without a location, and only loopback hosts counted as local. That stopped every scenario
+  with proxied links or network namespaces. What matters is whether nodes share a directory, so now `cluster bundle` refuses.
+- `backup restore` and `region init-cell` first refused while the archive had history, which broke existing runbooks for no gain. The
+  first now uses the archive, and the second leaves the earlier objects in place.
+- A test expected a scheduled event to survive a rollback and its restore. The center closes a rolled-back cell's shares before that.
+
+## Tests that were replaced or removed
+
+| Earlier | Now |
+|---|---|
+| Core tests that restore the center from an arbitrary backup | The same tests, on an archive that ends at the last gated entry |
+| `RecoveryRecordsTest` | `DecisionCopiesTest`. Its two tests of a double loss now require the operator's confirmation. Two tests of the records' size and count are gone |
+| Expected failures: a refusal while all regions are cut off; an unmerged regional exemption; a rollback that the center cannot see | `ArchiveEndToEndTest` |
+| `UnreachedPeriodTest`, `CenterContactTest`, one test each of `SiteLossTest` and `ResultVersionsTest`, and two of `BackupWriterTest`, on backups of disk copies | `ArchiveEndToEndTest` and `ArchiverTest`: a disk copy conflicts with the archive |
+| Two tests of `BackupWriterTest` on the five passes | None. A backup can lack readings in transit; the archive cannot |
+| `BackupEndToEndTest` required lost results | It requires the same hashes, and tomorrow's event |
+| The simulation let a restored site lose every version and earlier reading | No version, and no reading that was acknowledged before the first unarchived entry |

@@ -37,7 +37,7 @@
 | A late stratum's readings count from its start | [Documented](../docs/selection.md#devices-that-join-later); the start cannot follow the device's first command |
 | A moved or removed device's reading need not be in a store when it is acknowledged | It may be in an outbox. It must be in its owner's store at the end. |
 | `CoverageHistoryTest` expects no new coverage from an exemption that a region has removed | The removal also ends it for those devices' homes. Other regions' devices keep their expectation, and `ExemptionModel` checks each device. |
-| A settled version lacks a later reading | Only if its rows were read before the loss of its region, and the replacement does not list it. It [stays the newest](../docs/backup.md#what-a-restore-keeps). |
+| A settled version lacks a later reading | Only if its rows were read before the loss of its region, and the replacement does not list it. It [stays the newest](../docs/backup.md). |
 
 The first attempt also removed the exception for the outbox of a removed device. Four of 300 seeds failed. The one that we traced was of a device that had been removed and enrolled again, and we restored that part.
 

@@ -172,6 +172,27 @@ groups:
         annotations:
           summary: "The task {{ $labels.task }} of {{ $labels.instance }} failed unexpectedly."
           runbook: a-background-task-fails
+      - alert: GridshedArchiveLagging
+        expr: max by (site, log) (gridshed_archive_lag_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.site }}/{{ $labels.log }} is {{ $value }} s behind."
+          runbook: the-archive-fails
+      - alert: GridshedArchiveFailing
+        expr: gridshed_archive_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive its {{ $labels.log }} log."
+          runbook: the-archive-fails
+      - alert: GridshedArchiveConflict
+        expr: gridshed_archive_conflict == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} runs on old disks, or was restored elsewhere."
+          runbook: the-archive-fails
       - alert: GridshedDiskNearlyFull
         expr: disk_free_bytes{job="gridshed"} < 0.15 * disk_total_bytes
         for: 5m
