@@ -50,7 +50,8 @@ final class PaymentHistory implements AutoCloseable {
             }
             appliedNumber = state.sequenceNumber();
             if (state.action() instanceof Action.Release release) {
-                endMillis = beginMillis > nowMillis ? 0 : Math.min(endMillis, release.releaseAtMillis());
+                boolean hasRamp = beginMillis <= nowMillis && eventName.equals(region + "/" + state.eventId());
+                endMillis = hasRamp ? Math.min(endMillis, release.releaseAtMillis()) : 0;
             } else {
                 eventName = region + "/" + state.eventId();
                 beginMillis = state.notBeforeMillis();
