@@ -8,7 +8,7 @@ No destination took it over. The source had the reading, and excluded it.
 
 **Effect.** `ramp_out_shed_wh` lacks that interval; by the same rule, `ramp_in_shed_wh` can. No payment changes, because ramps are not paid.
 
-**Open.** The source's log cannot tell whether the destination has taken the interval over.
+**Why no local fix worked.** The source's log could not tell whether the destination has taken the interval over.
 
 | Option | Verdict |
 |---|---|
@@ -16,4 +16,4 @@ No destination took it over. The source had the reading, and excluded it.
 | Report the ramp of a ceded interval | By reasoning: the reading would count twice if the destination pays for it |
 | Do either only after a removal | By reasoning: an import can enroll the device elsewhere from the time of its removal, with the same outcomes |
 
-**Test.** `ResultParticipantsTest.reportsTheRampOutInTheIntervalOfAMove` is expected to fail. The random payments still report each such interval.
+**Fix.** With [ownership periods](ownership-periods.md), the source owns that interval. `ResultParticipantsTest.reportsTheRampOutInTheIntervalOfAMove` was an expected failure, and passes now.

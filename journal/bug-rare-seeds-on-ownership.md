@@ -13,7 +13,8 @@ Each of the seven seeds below failed again at its commit, and was traced there w
 
 **Fix.** The center completes a release only while that region is releasing the device. An adoption also gives a device that is already owned a state of its epoch.
 
-**Tests.** `RebuiltOwnershipTest.numbersTheReleaseBelowTheOwnersStateIfARestoredCenterRepeatsIt`, `OwnershipTest.renumbersAnOwnedDeviceThatIsAdoptedAgainUnderAHigherEpoch`.
+**Tests.** `RebuiltOwnershipTest.numbersTheReleaseBelowTheOwnersStateIfARestoredCenterRepeatsIt`, `OwnershipTest.renumbersAnOwnedDeviceThatIsAdoptedAgainUnderAHigherEpoch`. The first fails at f5ea7f3c.
+It passes now even without both fixes, because the reserved epoch comes from the first period after the source's.
 
 ## The other seeds
 
@@ -25,3 +26,5 @@ Each came from a rule that [the list of ownership periods](ownership-periods.md)
 | 1102008, 5a503805; 1217899, a889b3c2 | No region owns a stored reading | Both backups have the device as removed. The restored center recovers no re-enrollment within one region, so the restored cell's period starts at its rebuild: 122.8 for interval 120, and after 1170 for interval 1140. | `RebuiltOwnershipTest.ownsTheTimeSinceAReenrollmentThatTheBackupsOfBothSitesLack` |
 | 1219909, a889b3c2 | The owner lacks a reading | North removes the device at 161.6, and south enrolls it and takes interval 120 over at 177.1. The device uploads to north at 186.5, which learns the destination for its ceded copy only at 188.5. | `MovedPaymentsTest.paysAReadingThatARemovedDeviceUploadsToItsFormerRegion` |
 | 1104802, 5a503805 | Two regions store one reading | North gets the reading of interval 60 twice. At 122 it counts as ceded, and stays. At 232 the device has returned, so the same reading is marked for south. The trace has no commits of readings, so this took a temporary print in the router. | `ReadingForwardingTest.storesAReadingInOneRegionIfItIsSentBeforeAndAfterAReturn` |
+
+The test of the second row fails at f5ea7f3c. The other three need the new lists, so we did not run them on the old code.

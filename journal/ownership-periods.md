@@ -41,3 +41,43 @@ A cell's copy ends with its own last period, so no later move changes it.
 | No region takes a reading of an interval that has not begun | The source stores a reading of the destination's period |
 
 The last rule was missing from the first design. A reading may end up to 5 minutes in the future, which on a grid of 60 s is five intervals.
+
+## Migration
+
+Only a move's destination knows the confirmation and its own first selection, from which the released rules chose the owner. The center of 0.1.0 stored no move, and that of 0.2.0 only the last.
+
+| Option | Verdict |
+|---|---|
+| Require empty outboxes, and no move in the last 48 hours | Rejected: an operator cannot check an offline device |
+| Round every move up to the grid, at each site alone | Rejected by reasoning: a restatement would drop what the source paid for an offline device, and the interval that a destination took over |
+| Keep each region's exceptions beside its list | Rejected: the markers would stay in the live code |
+| **The destination computes the boundary, and the center sends all sites the union once** | Chosen. Until then a source's period can end early, but no two overlap. |
+
+An old outbox needs no conversion. A receiver refuses a chunk that it does not own, and the sender routes it again by its present list.
+`OwnershipStepsTest` and `ReadingForwardingTest` cover both on state machines. If 0.2.0 made a move and f5ea7f3c later forwarded curtailed readings from after it, a new version of the source omits those.
+
+## What the tests found
+
+`MovedPaymentsTest` runs each random history three times, with other orders, batches and paths of the same readings. `-Dpayments.seedCount=N` sets the number of histories.
+
+| Finding | Outcome |
+|---|---|
+| 12 of the first 20 histories paid differently when forwarded readings waited in the sender's store: 320 Wh against 0 in one row. They had become the moved device's baseline. | A row now excludes the unowned intervals of its baseline days. A separate key range needs a sparse store, and dropping that path would [lose readings](bug-full-outbox-drops-readings.md). |
+| Of 200 histories, one left an interval unpaid | The test's device applied one event's ramp to another's curtailment, against the protocol. The test was corrected. |
+| Simulation seed 55 left an interval without an owner | A restored center sent a second adoption, whose list the owner ignored. It now takes the list. |
+| Simulation seed 92 never emptied an outbox | A restored center ended a period without telling its cell. We had written that call and not made it. |
+
+An end that ignores the lease fails 2 of the 10 default histories. Selection before the period's start fails 6 of them.
+`fault-tests/random_credit.py` passed with seed 7006, which had [failed on a moved device's ramp](bug-ramp-of-move-unreported.md): 713 curtailed intervals, 57 of them of moved devices. A seed does not fix its timing.
+
+## Replaced checks
+
+A destination can no longer curtail a device in the interval of its move, so checks that needed that cannot set up.
+
+| Earlier check | Replacement |
+|---|---|
+| The interval of a move is paid by the wrong event or, after two moves, by none | `fault-tests/moved_payments.py`: the obeyed event pays every curtailed interval |
+| It is unpaid if the source's scheduled event is cancelled | The same |
+| A restored source pays it again, with or without a cancel after the backup | `RebuiltOwnershipTest`, the restores of `MovedPaymentsTest`, and the simulation's check of one owner per interval. None runs on real processes. |
+| One of the regions takes a row that spans the move; a correction with `--owner-region` follows a new meter range | `fault-tests/moved_payments.py`: the row is reported, and the correction counts without the option |
+| The cases of `ReadingForwardingTest` and `ResultParticipantsTest` on ceded intervals, markers and handovers; seed 1207043 | The new cases of both classes, and `MovedPaymentsTest` |

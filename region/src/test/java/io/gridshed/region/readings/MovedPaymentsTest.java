@@ -18,7 +18,7 @@ import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.readings.PaymentHistory.Device;
-import io.gridshed.region.readings.PaymentHistory.Key;
+import io.gridshed.region.readings.PaymentHistory.DeviceInterval;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -179,8 +179,8 @@ class MovedPaymentsTest {
         history.advanceBy(900);
         delivery.deliverAllReadings();
         Map<String, Long> payments = new TreeMap<>();
-        ListMultimap<Key, String> payers = ArrayListMultimap.create();
-        Set<Key> dueKeys = new LinkedHashSet<>();
+        ListMultimap<DeviceInterval, String> payers = ArrayListMultimap.create();
+        Set<DeviceInterval> dueKeys = new LinkedHashSet<>();
         for (InMemoryCell cell : history.cluster.cells) {
             for (RegionEvent event : cell.getState().getEvents()) {
                 String eventName = cell.name + "/" + event.getEventId();
@@ -208,11 +208,11 @@ class MovedPaymentsTest {
         return payments;
     }
 
-    private static List<Key> listPaidKeys(Participant participant, EventWindow window) {
+    private static List<DeviceInterval> listPaidKeys(Participant participant, EventWindow window) {
         return IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / 60_000))
                 .filter(offset -> participant.excludedIntervals().stream()
                         .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
-                .mapToObj(offset -> new Key(participant.deviceId(), window.startMillis() + offset * 60_000L))
+                .mapToObj(offset -> new DeviceInterval(participant.deviceId(), window.startMillis() + offset * 60_000L))
                 .toList();
     }
 

@@ -26,7 +26,7 @@ final class PaymentHistory implements AutoCloseable {
     private static final long INTERVAL_MILLIS = InMemoryCluster.GRID.getIntervalSeconds() * 1000L;
 
     /** One interval of one device. */
-    record Key(String deviceId, long startMillis) {}
+    record DeviceInterval(String deviceId, long startMillis) {}
 
     /** A load of 1 Wh per second, or none while it is curtailed. */
     static final class Device {
@@ -64,7 +64,7 @@ final class PaymentHistory implements AutoCloseable {
     final List<Device> devices = new ArrayList<>();
 
     /** The events, as region/event_id, that really curtailed each interval. */
-    final SetMultimap<Key, String> obeyedEvents = LinkedHashMultimap.create();
+    final SetMultimap<DeviceInterval, String> obeyedEvents = LinkedHashMultimap.create();
 
     private int eventCount;
 
@@ -149,7 +149,7 @@ final class PaymentHistory implements AutoCloseable {
                 Math.min(device.endMillis, fromMillis + STEP_MILLIS) - Math.max(device.beginMillis, fromMillis);
         if (curtailedMillis > 0) {
             device.curtailedSeconds += (int) (curtailedMillis / 1000);
-            obeyedEvents.put(new Key(device.deviceId, intervalStartMillis), device.eventName);
+            obeyedEvents.put(new DeviceInterval(device.deviceId, intervalStartMillis), device.eventName);
         }
         if (fromMillis + STEP_MILLIS == intervalStartMillis + INTERVAL_MILLIS) {
             device.unsentReadings.add(new Reading(
