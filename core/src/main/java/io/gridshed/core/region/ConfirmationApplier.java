@@ -3,7 +3,6 @@ package io.gridshed.core.region;
 import com.google.common.collect.Iterables;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Shadow;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
@@ -50,11 +49,10 @@ final class ConfirmationApplier {
         data.events.publishEvents();
     }
 
-private boolean isConfirmedInTime(int deviceIndex, long observedLogIndex) {
-Shadow shadow = data.shadows.getShadow(deviceIndex);
-return shadow.getCommandIndex() <= observedLogIndex && context.timeMillis() < shadow.getStartByMillis();
-}
-
+    private boolean isConfirmedInTime(int deviceIndex, long observedLogIndex) {
+        Shadow shadow = data.shadows.getShadow(deviceIndex);
+        return shadow.getCommandIndex() <= observedLogIndex && context.timeMillis() < shadow.getStartByMillis();
+    }
 
     /** A duration limit counts from the first start, which moves if the periods before a postponed one have become empty. */
     private void postponeLimits(String eventId, List<PeriodCohort> emptyCohorts) {
@@ -71,10 +69,12 @@ return shadow.getCommandIndex() <= observedLogIndex && context.timeMillis() < sh
             postponed.andNot(EventPeriods.uniteDevices(Iterables.concat(periods.closed(), periods.superseded())));
             Map<Long, RoaringBitmap> limits = data.programs.groupByLimitEnd(postponed, cohort.getStartMillis());
             limits.remove(RoundApplier.NO_LIMIT);
-            limits.forEach((limitEndMillis, devices) -> data.shadows.reissueCommands(devices, shadow -> context.numberAsCommand(shadow.toBuilder()).setLimitEndMillis(limitEndMillis).build()));
+            limits.forEach((limitEndMillis, devices) -> data.shadows.reissueCommands(
+                    devices,
+                    shadow -> context.numberAsCommand(shadow.toBuilder())
+                            .setLimitEndMillis(limitEndMillis)
+                            .build()));
             data.events.updateEvent(eventId, staged -> staged.withReplacedLimits(limits));
         }
     }
-
-
 }

@@ -258,10 +258,15 @@ final class EventLifecycle {
                     amended, outOfScope, AssignmentCause.ASSIGNMENT_CAUSE_SCOPE_CHANGE, context);
         }
         long previousBeginMillis = CommandTimes.getPlannedBeginMillis(tracked.event());
-if (CommandTimes.getPlannedBeginMillis(amended.event()) > Math.max(previousBeginMillis, context.timeMillis())) {
-// These devices may still obey the event that they were taken from, and a later begin would be a break without a rest.
-amended = data.events.releaseDevices(amended, tracked.event().periods().findDevicesWithStartBy(), AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT, context);
-}
+        if (CommandTimes.getPlannedBeginMillis(amended.event()) > Math.max(previousBeginMillis, context.timeMillis())) {
+            // These devices may still obey the event that they were taken from, and a later begin would be a break
+            // without a rest.
+            amended = data.events.releaseDevices(
+                    amended,
+                    tracked.event().periods().findDevicesWithStartBy(),
+                    AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT,
+                    context);
+        }
         // A new target or priority changes no desired state. The next round acts on it.
         if (CommandTimes.getPlannedBeginMillis(amended.event()) == previousBeginMillis
                 && spec.getEndMillis() == previous.getEndMillis()

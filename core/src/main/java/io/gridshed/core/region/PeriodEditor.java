@@ -65,21 +65,24 @@ final class PeriodEditor {
         }
     }
 
-/** A ramp continues whichever curtailment of its event the device holds. Call it after {@link #supersedePeriods}. */
-void openRamp(Shadow ramp, RoaringBitmap commanded) {
-openRamp(ramp, RoaringBitmap.andNot(commanded, original.interruptedDevices()), 0);
-// A ramp starts no curtailment, so its confirmation does not show that an interrupted device is curtailed.
-openRamp(ramp, RoaringBitmap.and(commanded, original.interruptedDevices()), timeMillis);
-}
+    /** A ramp continues whichever curtailment of its event the device holds. Call it after {@link #supersedePeriods}. */
+    void openRamp(Shadow ramp, RoaringBitmap commanded) {
+        openRamp(ramp, RoaringBitmap.andNot(commanded, original.interruptedDevices()), 0);
+        // A ramp starts no curtailment, so its confirmation does not show that an interrupted device is curtailed.
+        openRamp(ramp, RoaringBitmap.and(commanded, original.interruptedDevices()), timeMillis);
+    }
 
-private void openRamp(Shadow ramp, RoaringBitmap commanded, long minStartByMillis) {
-addCohorts(current, removeDevices(new ArrayList<>(superseded), commanded, _ -> true),
-period -> period.setCommandIndex(logIndex).clearSupersededIndex()
-.setStartMillis(Math.max(timeMillis, period.getStartMillis()))
-.setStartByMillis(Math.max(minStartByMillis, period.getStartByMillis()))
-.setRampStartMillis(ramp.getRestoreStartMillis()).setRampWindowMillis(ramp.getRestoreWindowMillis()));
-}
-
+    private void openRamp(Shadow ramp, RoaringBitmap commanded, long minStartByMillis) {
+        addCohorts(
+                current,
+                removeDevices(new ArrayList<>(superseded), commanded, _ -> true),
+                period -> period.setCommandIndex(logIndex)
+                        .clearSupersededIndex()
+                        .setStartMillis(Math.max(timeMillis, period.getStartMillis()))
+                        .setStartByMillis(Math.max(minStartByMillis, period.getStartByMillis()))
+                        .setRampStartMillis(ramp.getRestoreStartMillis())
+                        .setRampWindowMillis(ramp.getRestoreWindowMillis()));
+    }
 
     void extendPeriods(Shadow renewal, RoaringBitmap renewed) {
         addCohorts(

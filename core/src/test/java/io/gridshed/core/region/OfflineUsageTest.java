@@ -216,31 +216,32 @@ class OfflineUsageTest {
     }
 
     @Test
-void releasesAtAPostponementADeviceThatHasNotConfirmedItsDisplacement() {
-north.startEvent("E1", 0, 1);
-north.deliverEvent(createSpec("E2", 1).setPriority(95));
-north.addDevices("E2", 0, 1);
-north.confirmStates(0);
-north.deliverEvent(createSpec("E2", 2).setPriority(95).setStartMillis(START_MILLIS + MINUTE_MILLIS));
+    void releasesAtAPostponementADeviceThatHasNotConfirmedItsDisplacement() {
+        north.startEvent("E1", 0, 1);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+        north.addDevices("E2", 0, 1);
+        north.confirmStates(0);
+        north.deliverEvent(createSpec("E2", 2).setPriority(95).setStartMillis(START_MILLIS + MINUTE_MILLIS));
 
-assertThat(north.getCurtailedDevices()).containsExactly(0);
-}
+        assertThat(north.getCurtailedDevices()).containsExactly(0);
+    }
 
-@Test
-void takesNoDeviceThatHasConfirmedARampButMissedTheCurtailmentBeforeIt() {
-north.startEvent("E1", 0);
-north.releaseDevices("E1", 0);
-north.confirmStates(0);
-north.addDevices("E1", 0);
-north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(7 * MINUTE_MILLIS));
-north.confirmStates(0);
-north.deliverEvent(createSpec("E2", 1).setPriority(95));
+    @Test
+    void takesNoDeviceThatHasConfirmedARampButMissedTheCurtailmentBeforeIt() {
+        north.startEvent("E1", 0);
+        north.releaseDevices("E1", 0);
+        north.confirmStates(0);
+        north.addDevices("E1", 0);
+        north.deliverEvent(createSpec("E1", 2).setIsCancelled(true).setCancelRampMillis(7 * MINUTE_MILLIS));
+        north.confirmStates(0);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
 
-assertThat(north.getDesiredState(0).getReleaseAtMillis()).isGreaterThan(START_MILLIS + 10_000);
-assertThat(north.addDevices("E2", 0).getAddedCount()).isZero();
-}
+        assertThat(north.getDesiredState(0).getReleaseAtMillis()).isGreaterThan(START_MILLIS + 10_000);
+        assertThat(north.addDevices("E2", 0).getAddedCount()).isZero();
+    }
 
-@Test void takesADeviceThatItsEventHasAddedAgainOnlyOnceItHasConfirmedThat() {
+    @Test
+    void takesADeviceThatItsEventHasAddedAgainOnlyOnceItHasConfirmedThat() {
         north.startEvent("E1", 0, 1);
         north.releaseDevices("E1", 0, 1);
         north.confirmStates(0, 1);

@@ -100,7 +100,6 @@ final class PeriodChecker {
     private void checkRest(SimulatedHome home, long previousEndMillis, long startMillis) {
         long restMillis = restMillisByDeviceId.getOrDefault(home.deviceId, 0L);
         long breakMillis = startMillis - previousEndMillis;
-        context.observer().countCaseIf(restMillis > 0, Coverage.DEVICE_WITH_REST_CHANGED_EVENT);
         if (breakMillis > 0 && breakMillis + CLOCK_TOLERANCE_MILLIS < restMillis) {
             context.observer()
                     .reportViolation(

@@ -229,6 +229,7 @@ final class LoopRegion {
             applyEntry(createEntry().setLocalOptOuts(optOuts.build()));
             optOuts.clear();
         }
+        commitConfirmations();
         if (state.isWorkDue(nowMillis)) {
             applyEntry(createEntry().setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
         }

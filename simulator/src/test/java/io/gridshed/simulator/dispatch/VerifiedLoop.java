@@ -67,7 +67,7 @@ final class VerifiedLoop {
                 deviceIndexes.forEach((int index) -> recordState(index));
             }
 
-            /** A renewal changes shadows without notifying. */
+            // A renewal changes shadows without notifying.
             @Override
             public void handleEventChange(RegionEvent event) {
                 if (event.revisions().getLast().logIndex() == region.state.getAppliedIndex()) {
