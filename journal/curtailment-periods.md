@@ -10,7 +10,7 @@ So 61 Wh of shed were paid 12 Wh if a meter system imported the readings before 
 
 1. **Containment.** Whichever commands a device receives, and whenever, it curtails for an event only within that event's logged periods.
 2. **One source.** Each issued curtailment opens a period. A renewal extends it. Only a logged confirmation of a later command shortens it, and only from that entry's time on.
-3. **Nothing else is asked.** Credit, season counts, rests, duration limits and a device's `Until` are functions of the periods. A reading contributes its energy alone.
+3. **Nothing else is asked.** Credit, season counts, rests, duration limits and a device's `Until` are functions of the periods. No reading decides which event an interval belongs to.
 
 ## Decisions
 
@@ -57,3 +57,14 @@ Cohorts multiply: one per round of addition and second of confirmation. Each ent
 
 Earlier releases logged no confirmations. Taking their releases as unconfirmed would credit each displaced device to its first event for a whole lease, so `PeriodStep` takes them as confirmed at once.
 A restatement can therefore lose the credit that a reading's status gave an offline, displaced device. A device that was between two regions at the upgrade rests from its release, up to 15 minutes early.
+
+## Replaced tests
+
+| Old | New |
+|---|---|
+| `UsageWaiverTest` | `ConfirmationTest`. Its waiver in the new region became: the event counts unless the source has the confirmation |
+| Twelve cases of `ResultParticipantsTest` on statuses and upload lengths | None: `EventParticipants` has no access to readings. The cases of offline devices withhold the confirmation instead |
+| `ProgramUsageTest`: the duration limit through a move | The moved device stays out of that event |
+| `OfflineUsageTest`, `OwnershipTest`, `TimeResetTest`: 15 minutes after an unconfirmed release; a rest from the confirmation in the new region | The end of the device's own lease |
+| Four season tests whose first event never ended | The device confirms a release before the season starts |
+| Fixtures that logged no confirmation, or skipped renewals | `LoopRegion` and `SimulatedRegion` log them |
