@@ -1,7 +1,7 @@
 # A region is cut off right after it has received an event of six steps. It must follow each of them, and resume after the gap,
 # although it loses its leader before a step and again in the gap.
 name: cut-off-steps
-duration_s: 1260
+duration_s: 510
 seed: 1
 device_count: 20000
 feeder_count: 30
@@ -23,18 +23,18 @@ timeline:
     scope: all
     steps:
       - {start_at_s: 0, target_mw: 2}
-      - {start_at_s: 180, target_mw: 5}
-      - {start_at_s: 360, target_mw: 3}
-      - {start_at_s: 540, target_mw: 0}
-      - {start_at_s: 720, target_mw: 6}
-      - {start_at_s: 900, target_mw: 4}
-    end_at_s: 1080
-    restore_window_s: 30
+      - {start_at_s: 60, target_mw: 5}
+      - {start_at_s: 120, target_mw: 3}
+      - {start_at_s: 180, target_mw: 0}
+      - {start_at_s: 300, target_mw: 6}
+      - {start_at_s: 360, target_mw: 4}
+    end_at_s: 420
+    restore_window_s: 15
     expected_response: acknowledged
   - {at_s: 10, action: partition_link, from: {region: north}, to: center, direction: both}
-  - {at_s: 179, action: cut_server_power, servers: {region: north, role: leader}, save_as: first_leader}
-  - {at_s: 240, action: restart_server, servers: first_leader, disk: empty}
-  - {at_s: 560, action: cut_server_power, servers: {region: north, role: leader}, save_as: second_leader}
-  - {at_s: 800, action: restart_server, servers: second_leader}
-  - {at_s: 1140, action: heal_link, from: {region: north}, to: center}
-  - {at_s: 1230, action: request_results, event_id: E1}
+  - {at_s: 59, action: cut_server_power, servers: {region: north, role: leader}, save_as: first_leader}
+  - {at_s: 100, action: restart_server, servers: first_leader, disk: empty}
+  - {at_s: 200, action: cut_server_power, servers: {region: north, role: leader}, save_as: second_leader}
+  - {at_s: 330, action: restart_server, servers: second_leader}
+  - {at_s: 440, action: heal_link, from: {region: north}, to: center}
+  - {at_s: 490, action: request_results, event_id: E1}

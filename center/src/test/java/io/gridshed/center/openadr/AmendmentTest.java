@@ -431,7 +431,7 @@ class AmendmentTest {
     @Test
     void followsAStepInACutOffRegion() {
         EventCell south = center.attachCell(center.secondRegion);
-        String eventId = createEvent(createDocument(500, 100));
+        createEvent(createDocument(500, 100));
         center.secondRegion.setCutOff(true);
 
         center.advanceMinutes(10);

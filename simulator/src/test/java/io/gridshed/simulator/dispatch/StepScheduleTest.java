@@ -49,7 +49,7 @@ class StepScheduleTest {
         loop.runUntil(STEP_SECONDS - 600);
         double capacityWatts = loop.quoteCapacity(spec.build()).get("north").getCapacityWatts();
         for (int index = 0; index < CAPACITY_FRACTIONS.length; index++) {
-            long startMillis = spec.getStartMillis() + index * STEP_SECONDS * 1000L;
+            long startMillis = spec.getStartMillis() + 1000L * index * STEP_SECONDS;
             spec.addSteps(EventSteps.createStep(
                     startMillis,
                     startMillis + STEP_SECONDS * 1000L,
