@@ -154,9 +154,11 @@ final class EventAmendment {
         if (request.getReplacesAllSteps()) {
             return EventTable.findDurationError(event.build());
         }
-        long lastStartMillis = request.getStepsCount() > 0
-                ? request.getStepsList().getLast().getStartMillis()
-                : request.getStartMillis();
+        // A last step of 0 W may start at the end, for which it stands.
+        long lastStartMillis = request.getStepsList().stream()
+                .filter(step -> step.getWatts() > 0)
+                .mapToLong(EventStep::getStartMillis)
+                .reduce(request.getStartMillis(), Math::max);
         return EventTable.findTimeError(event.build(), nowMillis)
                 .or(() -> Optional.of("end=%s must be after start=%s"
                                 .formatted(

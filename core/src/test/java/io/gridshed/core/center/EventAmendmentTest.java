@@ -25,6 +25,7 @@ class EventAmendmentTest {
             0  | end_millis: 3000000                                    | 0:100 10:0 20:300 50
             0  | priority: 90                                           | 0:100 10:0 20:300 30:0 40
             0  | steps { start_millis: 900000 watts: 700 }              | 0:100 10:0 15:700 40
+            0  | steps { start_millis: 1500000 } end_millis: 1500000    | 0:100 10:0 20:300 25
             0  | steps { start_millis: 2400000 watts: 700 }             | must be after start
             0  | start_millis: 420000                                   | it began at
             10 | start_millis: 420000                                   | 7:100 20:0 30:300 40:0 50
