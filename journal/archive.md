@@ -59,3 +59,4 @@ release's restore has stored; deleting it would let a restatement credit an inte
 | Two tests of `BackupWriterTest` on the five passes | None. A backup can lack readings in transit; the archive cannot |
 | `BackupEndToEndTest` required lost results | It requires the same hashes, and tomorrow's event |
 | The simulation let a restored site lose every version and earlier reading | No version, and no reading that was acknowledged before the first unarchived entry |
+| The reverts `coverage-after-center-restore` and `removal-after-rebuild-and-restore` | None: the passes that they broke are deleted |

@@ -9,7 +9,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.OperatorRequest;
-import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.Restriction;
@@ -37,7 +36,6 @@ class CoverageHistoryTest {
     private final Set<String> narrowedIds = new HashSet<>();
 
     private final List<String> history = new ArrayList<>();
-    private List<SnapshotRecord> centerBackup = List.of();
     private Map<String, List<SnapshotPart>> cellBackups = Map.of();
 
     private enum Operation {

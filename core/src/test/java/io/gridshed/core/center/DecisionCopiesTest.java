@@ -7,7 +7,6 @@ import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
 import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
-import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OpenAdrChange;
@@ -81,7 +80,7 @@ class DecisionCopiesTest {
     void deliversACancelThatOnlyAnotherRegionKnows() {
         center.submitRequest(createEventRequest());
         center.deliverEvents("north");
-        Decision cancel = center.submitRequest(OperatorRequest.newBuilder()
+        center.submitRequest(OperatorRequest.newBuilder()
                 .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
         center.copyDecisions("south");
 

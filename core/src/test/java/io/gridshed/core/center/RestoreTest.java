@@ -47,7 +47,7 @@ class RestoreTest {
         fixture.importDevices("south", "", "d0");
         releaseDevice("d0", "north");
         fixture.deliverAllItems();
-        Backup backup = takeBackup();
+        fixture.archiveCenter();
         fixture.submitRequest(OperatorRequest.newBuilder()
                 .setRotateKeys(RotateKeys.newBuilder().addDeviceIds("d0")));
         assertThat(fixture.deliverNextItem("south")).isTrue();
@@ -63,11 +63,11 @@ class RestoreTest {
         fixture.importDevices("north", "", "d0", "d1");
         addExemption("removed", "d1");
         fixture.deliverAllItems();
-        Backup older = takeBackup();
+        fixture.archiveCenter();
         addExemption("medical", "d0");
         fixture.submitRequest(OperatorRequest.newBuilder().setRemoveRestrictionId("removed"));
         fixture.submitRequest(OperatorRequest.newBuilder().setRevokeTokenId("token"));
-        Backup newer = takeBackup();
+        fixture.archiveCenter();
 
         fixture.restoreCenter();
         fixture.restoreCenter();
@@ -84,7 +84,7 @@ class RestoreTest {
                 "north",
                 LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
         fixture.mergeLocalActions("north");
-        Backup backup = takeBackup();
+        fixture.archiveCenter();
         amendTarget("E1", 80);
 
         fixture.restoreCenter();
@@ -95,7 +95,7 @@ class RestoreTest {
     @Test
     void restartsNoEventInARegionThatWasLostWithTheCenter() {
         createEvent("E1");
-        Backup backup = takeBackup();
+        fixture.archiveCenter();
         fixture.applyLocalAction(
                 "north",
                 LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
@@ -119,7 +119,7 @@ class RestoreTest {
         addExemption("medical", "d0");
         fixture.deliverAllItems();
         releaseDevice("d0", "south");
-        Backup backup = takeBackup();
+        fixture.archiveCenter();
         fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(fixture.createCell("north", "rebuilt")));
         fixture.sendEpoch("north");
         while (fixture.deliverNextItem("north")) {
