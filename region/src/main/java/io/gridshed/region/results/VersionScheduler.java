@@ -11,6 +11,8 @@ import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.task.TaskRunner;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -99,10 +101,26 @@ final class VersionScheduler {
         if (due == null) {
             return;
         }
-        if (!tasks.runGuarded(TASK_NAME, () -> publisher.publishVersion(event.getEventId(), due.reason))) {
+        if (!tasks.runGuarded(TASK_NAME, () -> publishUnlessResumed(event, due.reason))) {
             retryMillis.put(event.getEventId(), control.getRegionTimeMillis() + RETRY_DELAY_MILLIS);
         } else if (due.check != null) {
             lastChecks.put(event.getEventId(), due.check);
+        }
+    }
+
+    /** A paused event can resume before its cut is taken, and then has no result until that occurrence ends. */
+    private void publishUnlessResumed(RegionEvent event, String reason) {
+        try {
+            publisher.publishVersion(event.getEventId(), reason);
+        } catch (StatusRuntimeException e) {
+            boolean hasResumed = control.getState()
+                    .findEvent(event.getEventId())
+                    .filter(present -> present.getSpec().getPosition().getOccurrenceLogIndex()
+                            > event.getSpec().getPosition().getOccurrenceLogIndex())
+                    .isPresent();
+            if (!hasResumed || e.getStatus().getCode() != Status.Code.FAILED_PRECONDITION) {
+                throw e;
+            }
         }
     }
 
