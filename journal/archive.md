@@ -34,6 +34,17 @@ These were decided by reasoning. Only the chosen one of each was built.
 | A restored cell's registry | The rebuild's full transfer from the center, which an empty cell and a time reset need anyway | Keeping outbox items until the cell has archived them: every exemption would need a second confirmation |
 | Refusals | The archive or, after 150 ms without it, a copy in any cell | The archive alone: an outage and then the loss of the center would let a refused request succeed, which the earlier recovery records prevented |
 
+## Measurements
+
+`docs/backup.md` has the restores of 500,000 devices. With SeaweedFS 4.18 on the loopback address, one voter per site and no connected
+device, ten requests of each kind took these milliseconds (median and maximum). It was one run, on a machine with a load of about 90 on 32 cores.
+
+| S3 server | Emergency | Cancel | Exemption |
+|---|---|---|---|
+| Running | 75, 105 | 426, 442 | 400, 429 |
+| Stopped with SIGSTOP | 51, 67 | 369, 441 | 400, 408 |
+| Running again | 53, 60 | 353, 407 | 402, 405 |
+
 ## What remains of the merge
 
 `CenterRecovery` takes unions, `EventRecovery` the newest revisions, and `DecisionCopies` replaces the recovery records for outages of the
@@ -46,6 +57,9 @@ release's restore has stored; deleting it would let a restatement credit an inte
   with proxied links or network namespaces. What matters is whether nodes share a directory, so now `cluster bundle` refuses.
 - `backup restore` and `region init-cell` first refused while the archive had history, which broke existing runbooks for no gain. The
   first now uses the archive, and the second leaves the earlier objects in place.
+- A list of entry kinds first decided what is gated. The confirmation of an adoption is not on it, but adds outbox items, which were sent
+  unarchived; the center's restore then refused. Three property tests of `core` found it, and 100 seeds of the simulation had not.
+  Now any entry that adds such an item is gated.
 - A test expected a scheduled event to survive a rollback and its restore. The center closes a rolled-back cell's shares before that.
 
 ## Tests that were replaced or removed
@@ -60,3 +74,4 @@ release's restore has stored; deleting it would let a restatement credit an inte
 | `BackupEndToEndTest` required lost results | It requires the same hashes, and tomorrow's event |
 | The simulation let a restored site lose every version and earlier reading | No version, and no reading that was acknowledged before the first unarchived entry |
 | The reverts `coverage-after-center-restore` and `removal-after-rebuild-and-restore` | None: the passes that they broke are deleted |
+| Six core tests expected a lost import, a lost removal, a skipped version number, no tombstone, an unconfirmed cancel of a lost region's shares, or the action `restore_backup` | They expect what the archive keeps, and the operator's choice at the rebuild |

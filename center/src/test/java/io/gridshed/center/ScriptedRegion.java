@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
+    private final List<RegistryChange> decisionCopies = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
     /** These events have ended in the region, which accepts only their cancel. */
     public final Set<String> endedEventIds = ConcurrentHashMap.newKeySet();
@@ -78,7 +79,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
         var cell = new RegionStateMachine();
         Streams.concat(
                         Stream.of(RegionStateMachine.createEntry(nowMillis).setInitializeCellId("cell")),
-                        appliedChanges.stream()
+                        Stream.concat(appliedChanges.stream(), decisionCopies.stream())
                                 .map(change -> RegionStateMachine.createEntry(nowMillis)
                                         .setRegistryChange(change)),
                         events.values().stream()
@@ -182,6 +183,9 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
         }
         sendResponse(observer, () -> {
             List<RegistryChange> changes = change.hasBatch() ? change.getBatch().getChangesList() : List.of(change);
+            if (change.hasStoreDecisionCopy()) {
+                decisionCopies.add(change);
+            }
             synchronized (this) {
                 if (change.getCenterSequence() > getLastSequence()) {
                     messageSizes.add(changes.size());

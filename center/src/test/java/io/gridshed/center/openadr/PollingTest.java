@@ -434,7 +434,8 @@ class PollingTest {
     }
 
     @Test
-    @ExpectedToFail("Without its recovery record, a restored center lacks an event's remote identifier")
+    @ExpectedToFail(
+            "If neither the archive nor a cell has its decision, a restored center lacks an event's remote identifier")
     void cancelsARecoveredEventThatItsServerHasDeleted() throws IOException {
         TestCenter center = startCenter(server.getBaseUrl());
         center.createRecoveredEvent(EVENT_ID);

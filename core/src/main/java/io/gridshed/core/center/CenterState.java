@@ -138,12 +138,15 @@ public final class CenterState {
     /** Applies one entry. The result of a request or an import is a serialized {@link Decision}. */
     public byte[] applyEntry(CenterEntry entry) {
         long previousEpoch = cells.getLastEpoch();
+        long previousItemCount = outbox.getGatedItemCount();
         byte[] result = applyContent(entry);
-        wasLastEntryGated = GatedEntries.isGatedEntry(entry) || cells.getLastEpoch() != previousEpoch;
+        wasLastEntryGated = GatedEntries.isGatedEntry(entry)
+                || cells.getLastEpoch() != previousEpoch
+                || outbox.getGatedItemCount() != previousItemCount;
         return result;
     }
 
-    /** Returns whether the last applied entry is one of the {@link GatedEntries}, or has drawn an epoch. */
+    /** Returns whether the last applied entry is one of the {@link GatedEntries}, has drawn an epoch, or has added a gated outbox item. */
     public boolean wasLastEntryGated() {
         return wasLastEntryGated;
     }

@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.region.EventSteps;
@@ -21,6 +22,8 @@ record EventRecovery(EventTable events) {
                         .computeIfAbsent(event.getEventId(), _ -> new TreeMap<>())
                         .put(region, event)));
         copiesByEventId.forEach(this::mergeEvent);
+        copiesByEventId.forEach((eventId, copies) -> Maps.filterValues(copies, RegionEvent::isCancelledLocally)
+                .forEach((region, copy) -> events.recordLocalCancel(eventId, region, copy.getHardEndMillis())));
     }
 
     /** Returns the revision whose fields {@code copy} holds. A cancel raises its revision past amends that it ignored. */

@@ -9,6 +9,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.OutboxItem;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.GatedChanges;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -46,6 +47,7 @@ public final class Outbox {
     private final SetMultimap<String, ItemKey> keysByRequestId = LinkedHashMultimap.create();
     private Consumer<String> confirmationListener = _ -> {};
     private long lastSequence = SET_EPOCH_SEQUENCE;
+    private long gatedItemCount;
 
     private record ItemKey(String region, long sequence) {}
 
@@ -175,6 +177,7 @@ public final class Outbox {
 
     /** @param requestId the request that waits for the item, or the empty string */
     void addItem(String region, String requestId, OutboxItem.Builder content) {
+        gatedItemCount += GatedChanges.isGated(content.getChange()) ? 1 : 0;
         putItem(content.setRegion(region)
                 .setRequestId(requestId)
                 .setSequence(++lastSequence)
@@ -295,6 +298,11 @@ public final class Outbox {
         if (!item.getRequestId().isEmpty()) {
             keysByRequestId.put(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()));
         }
+    }
+
+    /** Returns how many items that must be archived before they are sent were added to this instance. */
+    long getGatedItemCount() {
+        return gatedItemCount;
     }
 
     void restoreLastSequence(long sequence) {

@@ -21,8 +21,10 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.Fence;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
+import io.gridshed.core.region.proto.RegistryBatch;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -231,8 +233,18 @@ final class CenterFixture {
         archiveCenter();
     }
 
+    /** Fences the lost center at each cell, as the restore command does, and restores it. */
     void restoreCenter() {
         nowMillis += 1000;
+        cells.forEach((region, cell) -> tryAtCell(
+                region,
+                RegionStateMachine.createEntry(nowMillis)
+                        .setRegistryChange(RegistryChange.newBuilder()
+                                .setCenterSequence(cell.getHeader().getLastCenterSequence())
+                                .setFence(Fence.newBuilder()
+                                        .setCellId(cell.getHeader().getCellId())
+                                        .setEpoch(nowMillis))
+                                .setBatch(RegistryBatch.getDefaultInstance()))));
         recoverCenter(cells, Set.of());
         restoreFromSnapshot();
         deliverAllItems();

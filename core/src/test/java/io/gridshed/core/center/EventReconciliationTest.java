@@ -51,7 +51,9 @@ class EventReconciliationTest {
         center.rebuildCell("north");
 
         assertThat(deliverSpec(delayed)).isEqualTo(Rejection.REJECTION_WRONG_CELL);
-        assertThat(center.getCell("north").getEvents()).isEmpty();
+        assertThat(center.getCell("north").getEvents())
+                .singleElement()
+                .matches(event -> event.getSpec().getIsCancelled());
     }
 
     @Test

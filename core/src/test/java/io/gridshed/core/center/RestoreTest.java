@@ -104,7 +104,8 @@ class RestoreTest {
         fixture.recoverCenter(Map.of("north", fixture.getCell("north"), "south", fixture.getCell("south")), Set.of());
         assertThat(fixture.state.getCells().getCell("north").getWasLostWithCenter())
                 .isTrue();
-        fixture.submitRequest(OperatorRequest.newBuilder().setRebuildCell(emptyCell));
+        fixture.submitRequest(OperatorRequest.newBuilder()
+                .setRebuildCell(emptyCell.toBuilder().setCancelsEvents(true)));
         fixture.sendEpoch("north");
         fixture.deliverAllItems();
         fixture.deliverEvents("north", "south");
@@ -209,7 +210,7 @@ class RestoreTest {
         assertThat(getSpec("north", "amended").getTargetWatts()).isEqualTo(75);
         assertThat(fixture.state.getAuditLog().listRecords(0, 100))
                 .extracting(AuditRecord::getAction)
-                .contains("restore_backup");
+                .contains("restore_archive");
     }
 
     @Test

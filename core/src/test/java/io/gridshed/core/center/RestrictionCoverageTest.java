@@ -181,10 +181,8 @@ class RestrictionCoverageTest {
         center.importDevices("south", "h1", "d1");
         center.deliverNextItem("north");
         center.restoreCenter();
-        center.importDevices("north", "h1", "d1");
-        center.deliverAllItems();
 
-        assertThat(center.isExempt("north", "d1")).isTrue();
+        assertThat(center.isExempt("south", "d1")).isTrue();
     }
 
     @Test
