@@ -97,6 +97,7 @@ class ReplicaVersionLogTest {
                         new Caller("operator", key),
                         VersionLog.METHOD_CHANGE_ACTION,
                         List.of(eventId, new MethodChangeRequest(method, "Tariff", true)),
+                        List.of(),
                         findRefusal);
     }
 

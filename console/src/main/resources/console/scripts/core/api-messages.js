@@ -27,12 +27,17 @@ const FIELD_LABELS = new Map([
  * @param {TimeZone} [timeZone] without it, times stay in UTC
  */
 export function localizeMessage(message, timeZone) {
+  // A message about a line of a file quotes the user's own text.
+  if (/, line \d+: /.test(message)) {
+    return message;
+  }
   return (
     message
       .replace(/ (To proceed, send|Repeat the request with) .*/, "")
       .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
         !timeZone || Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
       )
+      .replace(/^scope\.(\w+) must have (\d+ to \d+) elements/, "Enter $2 $1, or leave the field blank")
       // A preview shows the capacity for the whole event, and the guard compares with another figure.
       .replace(/ times the capacity of /, " times the capacity at the start, ")
       .replace(/\btarget_mw=(\d+(\.\d+)?(E\d+)?)/g, (_, value) => `the target of ${formatTarget(Number(value))}`)

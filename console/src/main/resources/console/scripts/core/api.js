@@ -130,10 +130,25 @@ export class ApiClient {
   }
 
   /**
+   * Sends a CSV file, and returns the last line of the response.
+   *
+   * @template T
+   * @param {string} path
+   * @param {Blob} file
+   * @param {string} idempotencyKey
+   * @returns {Promise<T>}
+   */
+  async sendFile(path, file, idempotencyKey) {
+    const headers = { "Idempotency-Key": idempotencyKey, "Content-Type": "text/csv" };
+    const text = await this.#sendRequest({ method: "POST", path, body: file }, headers, EXPORT_TIMEOUT_MILLIS, "text");
+    return JSON.parse(text.trim().split("\n").at(-1));
+  }
+
+  /**
    * @param {ApiRequest} request
    * @param {Record<string, string>} headers
    * @param {number} timeoutMillis
-   * @param {"json" | "blob"} responseType
+   * @param {"json" | "blob" | "text"} responseType
    */
   async #sendRequest({ method, path, body }, headers, timeoutMillis, responseType) {
     /** @type {Api.Problem} */
@@ -141,8 +156,8 @@ export class ApiClient {
     try {
       const response = await fetch(path, {
         method,
-        headers: { ...headers, Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
-        body: JSON.stringify(body),
+        headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json", ...headers },
+        body: body instanceof Blob ? body : JSON.stringify(body),
         signal: AbortSignal.timeout(timeoutMillis),
       });
       if (response.ok) {

@@ -1,8 +1,8 @@
 /** @file Collects, confirms and sends an amendment. It holds only the fields that the operator changed. */
 
 import { encodePath } from "../core/api.js";
-import { formatEstimate, formatEventCount, formatTarget, sumValues } from "../core/format.js";
-import { getRampInStartMillis } from "../model/event-schedule.js";
+import { formatEstimate, formatEventCount, formatQuantity, formatTarget, sumValues } from "../core/format.js";
+import { checkStart, getRampInStartMillis } from "../model/event-schedule.js";
 import { parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
@@ -17,9 +17,6 @@ import { renderEventTimes } from "./event-times.js";
 /** @import { LiveEvent } from "../model/monitor.js" */
 /** @import { FormValues } from "../views/forms.js" */
 /** @import { Change } from "./dialog.js" */
-
-/** The API takes an amended start up to this long ago as now, and refuses an older one. */
-const MAX_START_AGE_MILLIS = 60_000;
 
 /**
  * @param {Context} context
@@ -71,9 +68,7 @@ export function openAmendDialog(context, resource) {
         // The API would otherwise take a last step of 0 for the end.
         request.end ??= status.event.end;
       }
-      if (request.start && Date.parse(request.start) < context.getNowMillis() - MAX_START_AGE_MILLIS) {
-        throw new RangeError(`The start (${request.start}) has passed. To start now, enter the present time.`);
-      }
+      checkStart(request.start, context.getNowMillis());
       checkTimes(computeTimes(status.event, request), context.getNowMillis());
       return createChange(context, resource, status, request);
     },
@@ -163,15 +158,14 @@ function checkTimes({ start, end }, nowMillis) {
  */
 async function createChange(context, resource, status, request) {
   const { event } = status;
-  const previewedHomeCount = status.assigned_count > 0 ? undefined : await previewHomeCount(context, event, request);
+  const preview = status.assigned_count > 0 ? undefined : await fetchPreview(context, event, request);
   /** @param {Api.EventStatus} eventStatus */
   const serializeValues = (eventStatus) =>
     JSON.stringify([getFieldValues(eventStatus, context.timeZone), listClosedRegions(eventStatus)]);
   let reviewedValues = serializeValues(status);
   return {
     title: `Amend ${event.event_id}?`,
-    renderDetails: () =>
-      renderResource(resource, (live) => renderAmendment(context, live.status, request, previewedHomeCount)),
+    renderDetails: () => renderResource(resource, (live) => renderAmendment(context, live.status, request, preview)),
     confirmLabel: "Amend event",
     subject: `Amendment of ${event.event_id}`,
     resource,
@@ -190,21 +184,29 @@ async function createChange(context, resource, status, request) {
  * @param {Context} context
  * @param {Api.EventStatus} status
  * @param {Api.AmendRequest} request
- * @param {number | undefined} previewedHomeCount
+ * @param {Api.EventPreview | undefined} preview of an event that has no devices yet
  */
-function renderAmendment(context, status, request, previewedHomeCount) {
+function renderAmendment(context, status, request, preview) {
   const { event, command_limit_percent: limitPercent } = status;
   const targetMw = request.target_mw ?? event.target_mw;
   const targetRatio = event.target_mw > 0 ? targetMw / event.target_mw : 1;
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
-  const expectedHomeCount = homeCount > 0 ? homeCount * targetRatio : previewedHomeCount;
+  const expectedHomeCount = homeCount > 0 ? homeCount * targetRatio : preview?.home_count;
   const unreachableRegions = status.unreachable_regions.join(", ");
   const closedRegions = listClosedRegions(status);
   const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
   const openMw = sumValues(openRegions, (region) => event.shares_mw[region]) * targetRatio;
+  const capacitiesMw = openRegions.map((name) => status.regions.find(({ region }) => region === name)?.capacity_mw);
+  const capacityMw =
+    preview?.unreachable_regions.length === 0
+      ? preview.capacity_mw
+      : capacitiesMw.includes(undefined)
+        ? undefined
+        : sumValues(capacitiesMw, (megawatts) => megawatts);
   return [
     renderFigures([
       ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
+      ["Capacity", `${formatQuantity(capacityMw)} MW`, preview ? "for the whole event" : "at present"],
       [
         "Homes",
         formatEstimate(unreachableRegions ? undefined : expectedHomeCount, 2),
@@ -212,7 +214,10 @@ function renderAmendment(context, status, request, previewedHomeCount) {
       ],
       ["Limit on commanded load", `${request.command_limit_percent ?? limitPercent}%`, `now ${limitPercent}%`],
     ]),
-    renderEventTimes(context, openRegions, computeTimes(event, request)),
+    renderEventTimes(context, openRegions, computeTimes(event, request), event),
+    capacityMw !== undefined &&
+      capacityMw < targetMw &&
+      renderCallout("warning", `Capacity is ${formatQuantity(targetMw - capacityMw)} MW short of the target.`),
     request.steps && renderSteps(request.steps, context.getEventTimeZone(event)),
     closedRegions.length > 0 &&
       renderCallout(
@@ -229,20 +234,17 @@ function renderAmendment(context, status, request, previewedHomeCount) {
 }
 
 /**
- * Estimates the homes of an event that has no devices yet. A failed preview must not prevent the amendment.
+ * Quotes an event that has no devices yet. A failed preview must not prevent the amendment.
  *
  * @param {Context} context
  * @param {Api.EventSummary} event
  * @param {Api.AmendRequest} request
  */
-function previewHomeCount(context, event, request) {
+function fetchPreview(context, event, request) {
   const { scope, priority } = event;
   const { start, end } = computeTimes(event, request);
   const targetMw = request.target_mw ?? event.target_mw;
   /** @type {Promise<Api.EventPreview>} */
   const preview = context.api.readJson("v1/event-previews", { scope, start, end, priority, target_mw: targetMw });
-  return preview.then(
-    ({ home_count: homeCount }) => homeCount,
-    () => undefined,
-  );
+  return preview.catch(() => undefined);
 }

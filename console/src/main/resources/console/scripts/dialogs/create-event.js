@@ -81,6 +81,19 @@ export function openCreateDialog(context, request, preview) {
   });
 }
 
+/**
+ * Returns whether a cut-off region prevents the event.
+ *
+ * @param {Api.EventPreview} preview
+ * @param {Pick<Api.EventRequest, "scope">} request
+ */
+export function isRefused({ regions, unreachable_regions: unreachableRegions }, { scope }) {
+  return (
+    unreachableRegions.length > 0 &&
+    (regions.length === 0 || Boolean(scope?.regions ?? scope?.feeders ?? scope?.substations))
+  );
+}
+
 /** @param {Api.EventPreview} preview */
 function listRegions(preview) {
   return preview.regions.map(({ region }) => region).sort();
@@ -94,7 +107,7 @@ function listRegions(preview) {
 export function renderPreviewSummary(context, preview, { scope, steps }) {
   const regions = listRegions(preview);
   const isQuoted = regions.length > 0;
-  const isRefused = !isQuoted || Boolean(scope?.regions ?? scope?.feeders ?? scope?.substations);
+
   const unreachableRegions = preview.unreachable_regions.join(", ");
   return [
     renderFigures([
@@ -117,7 +130,7 @@ export function renderPreviewSummary(context, preview, { scope, steps }) {
     unreachableRegions &&
       renderCallout(
         "critical",
-        `Cut off, ${isRefused ? "so the event cannot be created" : "and left out of the event"}: ${unreachableRegions}.`,
+        `Cut off, ${isRefused(preview, { scope }) ? "so the event cannot be created" : "and left out of the event"}: ${unreachableRegions}.`,
       ),
   ];
 }

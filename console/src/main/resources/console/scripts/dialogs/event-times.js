@@ -13,8 +13,9 @@ import { renderCallout, renderTable } from "../views/components.js";
  * @param {Context} context
  * @param {string[]} regions
  * @param {{ start: string, end: string, hard_end: string, ramp_in_s: number }} times
+ * @param {{ start: string, end: string }} [presentTimes] those that an amendment replaces
  */
-export function renderEventTimes(context, regions, times) {
+export function renderEventTimes(context, regions, times, presentTimes = times) {
   const zones = [...Map.groupBy(regions, (region) => context.getTimeZone(region).id)].map(([id, names]) => ({
     label: [id, html.small(formatNames("region", names))],
     timeZone: context.getTimeZone(names[0] ?? ""),
@@ -22,14 +23,21 @@ export function renderEventTimes(context, regions, times) {
   const nowMillis = context.getNowMillis();
   const isScheduled = Date.parse(times.start) > nowMillis + CLOCK_TOLERANCE_MILLIS;
   const beginMillis = getEarliestBeginMillis(times);
+  /** @type {(key: "start" | "end") => (zone: (typeof zones)[number]) => import("../core/dom.js").Child} */
+  const renderTime =
+    (key) =>
+    ({ timeZone }) => [
+      timeZone.formatDateTime(times[key]),
+      presentTimes[key] !== times[key] && html.small(`now ${timeZone.formatDateTime(presentTimes[key])}`),
+    ];
   const table = renderTable("Times", zones, [
     ["Time zone", (zone) => zone.label],
     isScheduled && [
       "Earliest curtailment",
       (zone) => html.strong(beginMillis > nowMillis ? zone.timeZone.formatDateTime(beginMillis) : "Now"),
     ],
-    ["Start", (zone) => zone.timeZone.formatDateTime(times.start)],
-    ["End", (zone) => zone.timeZone.formatDateTime(times.end)],
+    ["Start", renderTime("start")],
+    ["End", renderTime("end")],
     ["Hard end", (zone) => html.strong(zone.timeZone.formatDateTime(times.hard_end))],
   ]);
   const rampIn = `The ramp-in of ${formatDuration(times.ramp_in_s * 1000)}`;

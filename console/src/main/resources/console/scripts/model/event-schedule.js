@@ -16,3 +16,16 @@ export function getRampInStartMillis(event) {
 export function getEarliestBeginMillis(event) {
   return Math.min(getRampInStartMillis(event), Date.parse(event.start) - MAX_LEAD_MILLIS);
 }
+
+/** The API takes a start up to this long ago as now. */
+const MAX_START_AGE_MILLIS = 60_000;
+
+/**
+ * @param {string | undefined} start
+ * @param {number} nowMillis
+ */
+export function checkStart(start, nowMillis) {
+  if (start && Date.parse(start) < nowMillis - MAX_START_AGE_MILLIS) {
+    throw new RangeError(`The start (${start}) has passed. To start now, enter the present time.`);
+  }
+}

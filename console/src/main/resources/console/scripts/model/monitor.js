@@ -63,10 +63,11 @@ export class Monitor {
   /** Returns the events that are about to start, are running, are pending in a region, or have just finished. */
   listLiveEvents() {
     /** @param {Resource<LiveEvent>} resource */
-    const isStopped = ({ value }) => Number(value !== undefined && !isDispatching(value.status.event.state));
+    const getRank = ({ value }) =>
+      !value || isDispatching(value.status.event.state) ? 0 : value.status.pending_regions.length > 0 ? 1 : 2;
     return [...this.#events.values()]
       .map(({ resource }) => resource)
-      .sort((first, second) => isStopped(first) - isStopped(second));
+      .sort((first, second) => getRank(first) - getRank(second));
   }
 
   /**
@@ -100,6 +101,12 @@ export class Monitor {
     return [region, previous].every(
       (health) => health && health.pending_change_count + health.pending_event_ids.length > 0,
     );
+  }
+
+  /** Returns the regions that this node cannot reach, so that a page need not wait for their timeouts. */
+  async fetchCutOffRegions() {
+    const health = this.health.value ?? (await this.health.fetchCurrentValue().catch(() => undefined));
+    return (health?.regions ?? []).filter(({ state }) => state === "unreachable").map(({ region }) => region);
   }
 
   /**

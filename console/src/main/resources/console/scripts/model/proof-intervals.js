@@ -37,15 +37,15 @@ export function listProofIntervals(
       const meteredWh = readings.energy_wh[index];
       const flags = readings.flags[index] ?? 0;
       const period = periods.find(([endOffset]) => offset < endOffset)?.[1] ?? "Rebound";
+      const isExcluded = row.participant.excluded_intervals.some(({ start, end }) => start <= offset && offset < end);
       const exclusions = [
-        row.participant.excluded_intervals.some(({ start, end }) => start <= offset && offset < end) &&
-          "Not credited to this event",
+        isExcluded && "Not credited to this event",
         !row.participant.treated && "Control group",
         row.flags.includes("faulty_meter") && "Faulty meter",
-        meteredWh === undefined && "Missing",
-        baselineWh === null && "No baseline",
+        !isExcluded && meteredWh === undefined && "Missing",
+        !isExcluded && baselineWh === null && "No baseline",
       ].filter(Boolean);
-      const isCounted = period === "Event" && exclusions.length === 0 && !(flags & IMPOSSIBLE_FLAG);
+      const isCounted = period !== "Rebound" && exclusions.length === 0 && !(flags & IMPOSSIBLE_FLAG);
       return {
         timeMillis: startMillis + offset * intervalMillis,
         period,

@@ -1,7 +1,15 @@
 /** @file The columns of a result's rows, and all rows of a version as CSV. */
 
 import { formatPercent } from "../core/format.js";
-import { getVersionPath, listPages } from "./row-changes.js";
+import {
+  checkReachable,
+  computeDifferenceWh,
+  computeRampDifferenceWh,
+  fetchPageChanges,
+  getVersionPath,
+  listChangedPages,
+  listPages,
+} from "./row-changes.js";
 
 /** @import { Context } from "../core/context.js" */
 
@@ -48,12 +56,8 @@ export function flattenRow({ participant, ...row }) {
  * @param {Api.ResultVersion} version
  * @param {(text: string) => void} reportProgress
  */
-export async function fetchRowsAsCsv(context, event, version, reportProgress) {
-  const pages = listPages(version.regions);
-  /** @type {BlobPart[]} */
-  const parts = [];
-  for (const [readPageCount, { manifest, index }] of pages.entries()) {
-    reportProgress(formatPercent(readPageCount, pages.length));
+export function fetchRowsAsCsv(context, event, version, reportProgress) {
+  return fetchPagesAsCsv(context, listPages(version.regions), reportProgress, async ({ manifest, index }) => {
     const eventColumns = {
       event_id: event.event_id,
       event_name: event.name ?? "",
@@ -63,10 +67,54 @@ export async function fetchRowsAsCsv(context, event, version, reportProgress) {
     };
     /** @type {Api.ResultResponsesRows} */
     const { rows } = await context.api.readJson(`${getVersionPath(manifest)}/pages/${index}/rows`);
-    const records = rows.map((row) => {
+    return rows.map((row) => {
       // Regions may differ in their format version, and every line needs the same columns.
       const { metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh, ...columns } = flattenRow(row);
       return { ...eventColumns, ...columns, metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh };
+    });
+  });
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.ResultVersion} base
+ * @param {Api.ResultVersion} version
+ * @param {(text: string) => void} reportProgress
+ */
+export function fetchChangesAsCsv(context, base, version, reportProgress) {
+  return fetchPagesAsCsv(context, listChangedPages(base, version), reportProgress, async (page) =>
+    (await fetchPageChanges(context.api, page)).map((change) => ({
+      device_id: change.after.participant.device_id,
+      home_id: change.after.participant.home_id,
+      region: change.region,
+      shed_wh_before: change.before?.shed_wh,
+      shed_wh_after: change.after.shed_wh,
+      difference_wh: computeDifferenceWh(change),
+      ramp_difference_wh: computeRampDifferenceWh(change),
+      rebound_difference_wh: change.after.rebound_wh - (change.before?.rebound_wh ?? 0),
+      causes: change.causes.join(" "),
+    })),
+  );
+}
+
+/**
+ * @template {{ manifest: Api.RegionalManifest }} T
+ * @param {Context} context
+ * @param {T[]} pages
+ * @param {(text: string) => void} reportProgress
+ * @param {(page: T) => Promise<Record<string, string | number | undefined>[]>} fetchRecords
+ */
+async function fetchPagesAsCsv(context, pages, reportProgress, fetchRecords) {
+  checkReachable(
+    pages.map(({ manifest }) => manifest.region),
+    await context.monitor.fetchCutOffRegions(),
+  );
+  /** @type {BlobPart[]} */
+  const parts = [];
+  for (const [readPageCount, page] of pages.entries()) {
+    reportProgress(formatPercent(readPageCount, pages.length));
+    const records = await fetchRecords(page).catch((error) => {
+      throw new Error(`No rows from ${page.manifest.region}. ${error.message}`);
     });
     if (records[0]) {
       const header = parts.length === 0 ? formatCsvLine(Object.keys(records[0])) : "";
@@ -74,7 +122,8 @@ export async function fetchRowsAsCsv(context, event, version, reportProgress) {
       parts.push(new Blob([header, records.map((record) => formatCsvLine(Object.values(record))).join("")]));
     }
   }
-  return new Blob(parts);
+  // Without a byte-order mark, Excel does not read the file as UTF-8.
+  return new Blob(["\uFEFF", ...parts]);
 }
 
 /**

@@ -26,26 +26,57 @@ const MAX_CHANGE_COUNT = 400;
  * @returns {Promise<RowChanges>}
  */
 export async function fetchRowChanges(api, base, version, previous) {
-  const baseVersions = new Map(base?.event.manifest.regions.map((regional) => [regional.region, regional.version]));
-  const pages = listPages(
-    version.regions.filter(({ manifest }) => baseVersions.get(manifest.region) !== manifest.version),
-  );
+  const pages = listChangedPages(base, version);
   let { changes = [], changeCount = 0, readPageCount = 0 } = previous ?? {};
-  for (const { manifest, index } of pages.slice(readPageCount, readPageCount + MAX_PAGES_PER_STEP)) {
-    const baseVersion = baseVersions.get(manifest.region) ?? 0;
-    /** @type {Api.ResultResponsesChanges} */
-    const page = await api.readJson(`${getVersionPath(manifest)}/pages/${index}/changes?base_version=${baseVersion}`);
-    changes = [...changes, ...page.changes.map((change) => ({ ...change, region: manifest.region }))]
+  for (const page of pages.slice(readPageCount, readPageCount + MAX_PAGES_PER_STEP)) {
+    const pageChanges = await fetchPageChanges(api, page);
+    changes = [...changes, ...pageChanges]
       .sort(
         (first, second) =>
           Math.abs(computeDifferenceWh(second)) - Math.abs(computeDifferenceWh(first)) ||
           Math.abs(computeRampDifferenceWh(second)) - Math.abs(computeRampDifferenceWh(first)),
       )
       .slice(0, MAX_CHANGE_COUNT);
-    changeCount += page.changes.length;
+    changeCount += pageChanges.length;
     readPageCount++;
   }
   return { changes, changeCount, readPageCount, pageCount: pages.length };
+}
+
+/**
+ * Returns the pages of the regions whose version differs.
+ *
+ * @param {Api.ResultVersion | undefined} base
+ * @param {Api.ResultVersion} version
+ */
+export function listChangedPages(base, version) {
+  const baseVersions = new Map(base?.event.manifest.regions.map((regional) => [regional.region, regional.version]));
+  return listPages(version.regions)
+    .map((page) => ({ ...page, baseVersion: baseVersions.get(page.manifest.region) ?? 0 }))
+    .filter(({ manifest, baseVersion }) => baseVersion !== manifest.version);
+}
+
+/**
+ * @param {ApiClient} api
+ * @param {ReturnType<typeof listChangedPages>[number]} page
+ */
+export async function fetchPageChanges(api, { manifest, index, baseVersion }) {
+  /** @type {Api.ResultResponsesChanges} */
+  const page = await api.readJson(`${getVersionPath(manifest)}/pages/${index}/changes?base_version=${baseVersion}`);
+  return page.changes.map((change) => ({ ...change, region: manifest.region }));
+}
+
+/**
+ * Throws if one of `regions`, which hold the requested rows, is cut off.
+ *
+ * @param {string[]} regions
+ * @param {string[]} cutOffRegions
+ */
+export function checkReachable(regions, cutOffRegions) {
+  const region = regions.find((name) => cutOffRegions.includes(name));
+  if (region) {
+    throw new Error(`Region ${region} is cut off, and only it has its rows.`);
+  }
 }
 
 /** @param {Api.RowChange} change */

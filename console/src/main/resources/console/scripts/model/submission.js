@@ -93,7 +93,10 @@ export class Submission {
       .filter(([, regions]) => regions.length > 0)
       .map(([label, regions]) => `${label} ${regions.join(", ")}.`);
     // The detail of a pending outcome repeats the regions.
-    const detail = response.pending_regions.length > 0 ? "Delivery continues." : (response.detail ?? "");
+    const detail =
+      response.pending_regions.length > 0
+        ? "Delivery continues."
+        : localizeMessage(response.detail ?? "", this.#timeZone);
     const hardEnd =
       response.event?.state === "cancelled" && `Hard end ${this.#timeZone.formatDateTime(response.event.hard_end)}.`;
     return [`${this.subject}: ${response.outcome}.`, ...sentences, detail, hardEnd].filter(Boolean).join(" ");

@@ -22,6 +22,13 @@ import { PagedList } from "../views/paged-list.js";
 
 const MAX_INLINE_DETAIL_LENGTH = 240;
 
+/** The names that a region's actions have in the center's log. */
+const CENTER_ACTIONS = new Map([
+  ["cancel", "cancel_event"],
+  ["add_restriction", "add_exemption"],
+  ["remove_restrictions", "remove_exemption"],
+]);
+
 /**
  * @param {Context} context
  * @param {URLSearchParams} parameters
@@ -118,5 +125,5 @@ function renderDetail(entry) {
 function renderAction(entry) {
   const isOptOut =
     entry.action === "add_exemption" && "detail" in entry && entry.detail.startsWith('{"kind":"opt_out"');
-  return [formatConstant(entry.action), isOptOut && html.small("Kind: opt-out")];
+  return [formatConstant(CENTER_ACTIONS.get(entry.action) ?? entry.action), isOptOut && html.small("Kind: opt-out")];
 }

@@ -4,6 +4,7 @@ import { encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
 import { formatConstant } from "../core/format.js";
 import { openExemptionDialog, openRemovalDialog } from "../dialogs/exemption.js";
+import { openImportDialog } from "../dialogs/import-list.js";
 import {
   renderBadge,
   renderButton,
@@ -36,8 +37,13 @@ export function createExemptionsPage(context, parameters) {
       renderPageHeader(
         "Exemptions",
         "No event curtails a device whose exemption is in force. Opt-outs made at a device are on its own page.",
-        context.hasPermission("add_exemptions") &&
-          renderButton("Add exemption…", () => openExemptionDialog(context), "primary"),
+        [
+          context.isCenter &&
+            context.hasPermission("import_exemptions") &&
+            renderButton("Import list…", () => openImportDialog(context)),
+          context.hasPermission("add_exemptions") &&
+            renderButton("Add exemption…", () => openExemptionDialog(context), "primary"),
+        ],
       ),
       renderPanel(
         context.isCenter ? "All regions" : `Region ${context.session.site}`,

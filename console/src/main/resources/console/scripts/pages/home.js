@@ -1,11 +1,13 @@
-/** @file One home: what each of its devices is doing, and its exemptions. */
+/** @file One home: what each of its devices is doing, its exemptions and its commands. */
 
-import { encodePath } from "../core/api.js";
+import { ApiError, encodePath } from "../core/api.js";
+import { html } from "../core/dom.js";
 import { formatConstant } from "../core/format.js";
 import { LIVE_INTERVAL_MILLIS } from "../core/resource.js";
 import { openExemptionDialog } from "../dialogs/exemption.js";
 import {
   renderButton,
+  renderCallout,
   renderLink,
   renderPageHeader,
   renderPanel,
@@ -33,29 +35,59 @@ export function createHomePage(context, parameters) {
     resources: [home],
     renderPage: () => [
       renderPageHeader(title, undefined, renderDeviceSearch()),
-      renderResource(home, ({ devices, exemptions }) => [
-        renderPanel(
-          "Devices",
-          renderTable(
-            "Devices",
-            devices,
-            [
-              ["Device", ({ device_id: device }) => renderLink(device, "device", { device })],
-              ["Type", (device) => formatConstant(device.device_type)],
-              ["Region", (device) => device.region],
-              ...createStateColumns(context),
-            ],
-            "No device of this home is enrolled.",
+      home.error instanceof ApiError && home.error.hasType("not-found")
+        ? renderCallout("critical", `No enrolled device has the home ID ${homeId}. Its devices may have been removed.`)
+        : renderResource(home, ({ devices, exemptions }) =>
+            html.div({ class: "stack stacked-rows" }, [
+              renderPanel(
+                "Devices",
+                renderTable(
+                  "Devices",
+                  devices,
+                  [
+                    ["Device", ({ device_id: device }) => renderLink(device, "device", { device })],
+                    ["Type", (device) => formatConstant(device.device_type)],
+                    ["Region", (device) => device.region],
+                    ...createStateColumns(context),
+                  ],
+                  "No device of this home is enrolled.",
+                ),
+                context.hasPermission("add_exemptions") &&
+                  renderButton("Exempt home…", () =>
+                    openExemptionDialog(context, { homeId, region: devices[0]?.region }),
+                  ),
+              ),
+              exemptions &&
+                renderPanel(
+                  "Exemptions and opt-outs",
+                  renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
+                ),
+              renderPanel("Commands, newest first", renderHistory(context, devices)),
+            ]),
           ),
-          context.hasPermission("add_exemptions") &&
-            renderButton("Exempt home…", () => openExemptionDialog(context, { homeId, region: devices[0]?.region })),
-        ),
-        exemptions &&
-          renderPanel(
-            "Exemptions and opt-outs",
-            renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
-          ),
-      ]),
     ],
   };
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.DeviceDetails[]} devices
+ */
+function renderHistory(context, devices) {
+  const commands = devices
+    .flatMap((device) => (device.live?.commands ?? []).map((command) => ({ device, ...command })))
+    .reverse()
+    .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
+  const missingRegions = new Set(devices.flatMap(({ live, region }) => live?.missing_history_regions ?? [region]));
+  return [
+    missingRegions.size > 0 &&
+      renderCallout("warning", `The commands of ${[...missingRegions].join(", ")} are missing.`),
+    renderTable("Commands", commands, [
+      ["Takes effect", ({ device, start }) => context.getTimeZone(device.region).formatDateTime(start)],
+      ["Device", ({ device }) => device.device_id],
+      ["Command", (command) => (command.is_curtailment ? "Curtail" : "Release")],
+      ["Cause", (command) => formatConstant(command.cause)],
+      ["Event", ({ event_id: event }) => renderLink(event, "event", { event }), "wrap"],
+    ]),
+  ];
 }

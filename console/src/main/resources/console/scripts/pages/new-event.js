@@ -3,8 +3,9 @@
 import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
 import { formatConstant, formatDuration, formatEstimate, formatNumber, formatQuantity } from "../core/format.js";
-import { openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
+import { isRefused, openCreateDialog, renderPreviewSummary, updatePreviewTimes } from "../dialogs/create-event.js";
 import { EventCatalog } from "../model/event-catalog.js";
+import { checkStart } from "../model/event-schedule.js";
 import { parseSteps } from "../model/event-steps.js";
 import {
   renderButton,
@@ -37,9 +38,6 @@ const PREVIEW_INTERVAL_MILLIS = 30_000;
 /** @type {Api.DeviceDetails["device_type"][]} */
 const DEVICE_TYPES = ["thermostat", "water_heater", "battery", "ev_charger"];
 
-/** @type {Map<string, FormValues | undefined>} the input by entry of the browser's history, for Back and Forward */
-const draftsByEntry = new Map();
-
 /**
  * @param {Context} context
  * @returns {Page}
@@ -47,10 +45,8 @@ const draftsByEntry = new Map();
 export function createNewEventPage(context) {
   /** @type {{ request?: Api.EventRequest, preview?: Resource<Api.EventPreview>, error?: Error }} */
   let state = {};
-  /** @type {string} */
-  const entryId = history.state?.entryId ?? crypto.randomUUID();
-  history.replaceState({ entryId }, "");
-  let draft = draftsByEntry.get(entryId);
+  // The entry of the browser's history keeps the input through Back, Forward and a reload.
+  let draft = history.state?.draft ? new FormValues(history.state.draft) : undefined;
 
   /** An edit discards the preview, so that the event that is created is always the one that the form shows. */
   const discardPreview = () => {
@@ -62,7 +58,7 @@ export function createNewEventPage(context) {
   const saveDraft = ({ target }) => {
     const { form } = /** @type {HTMLInputElement} */ (target);
     draft = form ? new FormValues(form) : draft;
-    draftsByEntry.set(entryId, draft);
+    history.replaceState({ draft: draft?.serializeValues() }, "");
     discardPreview();
   };
 
@@ -74,6 +70,7 @@ export function createNewEventPage(context) {
     try {
       attempt.request = createRequest(context, values);
       context.renderConsole();
+      checkStart(attempt.request.start, context.getNowMillis());
       await checkEventId(context, attempt.request.event_id);
       attempt.preview = context.createResource(
         () => context.api.readJson("v1/event-previews", attempt.request),
@@ -96,6 +93,7 @@ export function createNewEventPage(context) {
           renderPreview(context, updatePreviewTimes(preview.value, request, context.getNowMillis()), request),
         ),
         context.hasPermission("dispatch_events") &&
+          !isRefused(preview.value, request) &&
           renderButton("Create event…", () => openCreateDialog(context, request, preview), "primary"),
       );
     }
@@ -244,15 +242,17 @@ function renderPreview(context, preview, request) {
   const scale = preview.capacity_mw;
   return [
     renderPreviewSummary(context, preview, request),
-    preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
+    !isRefused(preview, request) &&
+      preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
     preview.plan && renderPlanChart(preview.plan, context.timeZone),
-    renderTable("Shares", preview.regions, [
-      ["Region", (quote) => html.strong(quote.region)],
-      ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],
-      ["Capacity at start (MW)", (quote) => formatQuantity(quote.capacity_mw, scale), "number"],
-      ["Candidates", (quote) => formatNumber(quote.candidate_count), "number"],
-      ["Devices", (quote) => formatNumber(quote.device_count), "number"],
-      ["Homes", (quote) => formatEstimate(quote.home_count, 3), "number"],
-    ]),
+    preview.regions.length > 0 &&
+      renderTable("Shares", preview.regions, [
+        ["Region", (quote) => html.strong(quote.region)],
+        ["Share (MW)", (quote) => formatQuantity(quote.share_mw, scale), "number"],
+        ["Capacity at start (MW)", (quote) => formatQuantity(quote.capacity_mw, scale), "number"],
+        ["Candidates", (quote) => formatNumber(quote.candidate_count), "number"],
+        ["Devices", (quote) => formatNumber(quote.device_count), "number"],
+        ["Homes", (quote) => formatEstimate(quote.home_count, 3), "number"],
+      ]),
   ];
 }

@@ -6,7 +6,7 @@ import { formatConstant, formatNumber } from "../core/format.js";
 import { downloadFile } from "../core/navigation.js";
 import { checkProof } from "../model/proof-check.js";
 import { hasReboundInterval } from "../model/proof-intervals.js";
-import { findVersion, getVersionPath } from "../model/row-changes.js";
+import { checkReachable, findVersion, getVersionPath } from "../model/row-changes.js";
 import {
   renderBadge,
   renderButton,
@@ -76,7 +76,7 @@ export function createProofPage(context, parameters) {
  * @param {string} deviceId
  * @param {string | null} versionNumber
  */
-async function fetchProof({ api }, eventId, deviceId, versionNumber) {
+async function fetchProof({ api, monitor }, eventId, deviceId, versionNumber) {
   /** @type {Api.ResultResponsesVersions} */
   const { versions } = await api.readJson(encodePath`v1/events/${eventId}/results`);
   const version = findVersion(versions, versionNumber);
@@ -92,8 +92,10 @@ async function fetchProof({ api }, eventId, deviceId, versionNumber) {
   /** @type {CheckedProof[]} */
   const rows = [];
   const failedRegions = [];
+  const cutOffRegions = await monitor.fetchCutOffRegions();
   for (const { manifest } of version.regions) {
     try {
+      checkReachable([manifest.region], cutOffRegions);
       /** @type {Api.DeviceProof} */
       const proof = await api.readJson(getVersionPath(manifest) + encodePath`/proof?device_id=${deviceId}`);
       rows.push({ manifest, proof, checks: await checkProof(proof, event) });
@@ -150,7 +152,7 @@ function renderRow({ proof: { row }, manifest }) {
       ],
       ["Method", html.code([row.method, row.adjustment].filter(Boolean).join(", "))],
       ["Baseline days", row.selected_days.length > 0 && `${row.selected_days.join(", ")} days before`],
-      ["Missing intervals", formatNumber(row.missing_interval_count)],
+      ["Missing intervals", `${formatNumber(row.missing_interval_count)} of those credited in the window`],
       ["Flags", row.flags.map(formatConstant).join(", ")],
       [
         "Commands",

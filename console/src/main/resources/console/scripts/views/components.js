@@ -60,7 +60,11 @@ export function renderTable(label, rows, columns, emptyText = "None.") {
       html.thead(html.tr(shownColumns.map(([heading, , style]) => html.th({ scope: "col", class: style }, heading)))),
       html.tbody(
         rows.map((row) =>
-          html.tr(shownColumns.map(([, renderCell, style]) => html.td({ class: style }, renderCell(row) ?? UNKNOWN))),
+          html.tr(
+            shownColumns.map(([heading, renderCell, style]) =>
+              html.td({ class: style, "data-heading": heading }, renderCell(row) ?? UNKNOWN),
+            ),
+          ),
         ),
       ),
     ),

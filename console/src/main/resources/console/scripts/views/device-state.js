@@ -31,10 +31,26 @@ export function createStateColumns(context) {
       "wrap",
     ],
     [
+      "From",
+      ({ live, region }) => {
+        const start = live?.curtailment && findCurtailmentStart(live.commands);
+        return start && context.getTimeZone(region).formatDateTime(start);
+      },
+    ],
+    [
       "Until",
       ({ live, region }) => live?.curtailment && context.getTimeZone(region).formatDateTime(live.curtailment.until),
     ],
   ];
+}
+
+/**
+ * Returns the start of the newest run of curtailments, which an amend continues.
+ *
+ * @param {Api.DeviceDetailsCommand[]} commands oldest first
+ */
+function findCurtailmentStart(commands) {
+  return commands.findLast((command, index) => command.is_curtailment && !commands[index - 1]?.is_curtailment)?.start;
 }
 
 /** @param {string} [search] */

@@ -17,7 +17,7 @@ export function renderEventTable(context, label, events) {
     label,
     events,
     [
-      ["Event", (event) => renderLink(event.event_id, "event", { event: event.event_id })],
+      ["Event", (event) => renderLink(event.event_id, "event", { event: event.event_id }), "wrap"],
       context.isCenter && ["Name", (event) => event.name, "wrap"],
       ["State", (event) => renderEventState(context, event)],
       ["Target", (event) => formatTarget(event.target_mw), "number"],

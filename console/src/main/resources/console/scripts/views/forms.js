@@ -98,9 +98,18 @@ export function renderSearchForm(label, input, buttonLabel, pageName, parameters
 export class FormValues {
   #data;
 
-  /** @param {HTMLFormElement} form */
+  /** @param {HTMLFormElement | string} form or the result of `serializeValues` */
   constructor(form) {
-    this.#data = new FormData(form);
+    this.#data = typeof form === "string" ? new URLSearchParams(form) : new FormData(form);
+  }
+
+  serializeValues() {
+    return new URLSearchParams([...this.#data].map(([name, value]) => [name, String(value)])).toString();
+  }
+
+  /** @param {string} name a required control of the type `file` */
+  getFile(name) {
+    return /** @type {File} */ (this.#data.get(name));
   }
 
   /** @param {string} name */

@@ -20,7 +20,8 @@ export function renderReadings(context, proof, { parameters, region }) {
   const startMillis = Date.parse(parameters.window_start);
   const endMillis = Date.parse(parameters.window_end);
   const intervals = listProofIntervals(proof, parameters);
-  const sumWh = sumValues(intervals, (interval) => interval.shedWh);
+  const sumWh = sumValues(intervals, ({ period, shedWh }) => (period === "Event" ? shedWh : 0));
+  const rampSumWh = sumValues(intervals, ({ shedWh }) => shedWh) - sumWh;
   const chart = new Chart(
     startMillis,
     (intervals.at(-1)?.timeMillis ?? startMillis) + intervalMillis,
@@ -63,9 +64,14 @@ export function renderReadings(context, proof, { parameters, region }) {
       ]),
     ),
     renderFigures([
-      ["Sum of the intervals", `${formatNumber(sumWh, 1)} Wh`],
+      ["Sum of the intervals", `${formatNumber(sumWh, 1)} Wh`, "of the event window"],
       ["Shed", `${formatNumber(proof.row.shed_wh)} Wh`, "rounded to an adjacent whole Wh"],
+      ["Sum of the ramps", `${formatNumber(rampSumWh, 1)} Wh`],
     ]),
+    proof.row.participant.treated &&
+      renderNote(
+        "A selected device is credited for the whole window, also before its curtailment and after its release, whatever the cause. Its rebound within the window therefore lowers its shed.",
+      ),
     historyCount > 0 && renderNote(`The proof file also has ${formatCount(historyCount, "earlier reading")}.`),
   ]);
 }

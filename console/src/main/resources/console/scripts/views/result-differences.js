@@ -2,6 +2,7 @@
 
 import { html } from "../core/dom.js";
 import { formatConstant, formatCount, formatKilowattHours, formatNumber } from "../core/format.js";
+import { fetchChangesAsCsv } from "../model/result-rows.js";
 import { computeDifferenceWh, computeRampDifferenceWh, fetchRowChanges, sumRampsWh } from "../model/row-changes.js";
 import {
   renderButton,
@@ -13,6 +14,7 @@ import {
   renderResource,
   renderTable,
 } from "./components.js";
+import { renderExportButton } from "./export-button.js";
 
 /** @import { Context } from "../core/context.js" */
 /** @import { Resource } from "../core/resource.js" */
@@ -61,6 +63,7 @@ export class ResultDifferences {
       this.#readsAllPages = true;
       this.#rows.refreshValue(true);
     };
+    const shownCount = Math.min(this.#shownCount, value?.changes.length ?? 0);
     const isPartial = value && value.readPageCount < value.pageCount;
     const title = this.#base ? `Differences from version ${this.#base.event.manifest.version}` : "Devices";
     return renderPanel(
@@ -77,12 +80,32 @@ export class ResultDifferences {
           : renderNote("Only the roles settlement and administrator read the devices' rows."),
         html.div(
           { class: "panel-footer" },
+          value &&
+            value.changeCount > shownCount &&
+            html.span(
+              `The largest ${formatNumber(shownCount)} of ${formatCount(value.changeCount, "row")}. The CSV has all.`,
+            ),
+          Boolean(value?.changeCount) && this.#renderExport(),
           value && value.changes.length > this.#shownCount && renderButton("Show more", showMore),
         ),
       ],
       error
         ? renderButton("Retry", () => this.#rows.refreshValue(true))
         : isPartial && !this.#readsAllPages && renderButton("Read all pages", readAllPages),
+    );
+  }
+
+  #renderExport() {
+    const base = this.#base;
+    const { event_id: eventId, version } = this.#version.event.manifest;
+    return (
+      base &&
+      renderExportButton(
+        this.#context,
+        "Download differences",
+        `${eventId}-version-${base.event.manifest.version}-to-${version}.csv`,
+        (reportProgress) => fetchChangesAsCsv(this.#context, base, this.#version, reportProgress),
+      )
     );
   }
 

@@ -112,7 +112,12 @@ public final class CenterReadings {
             arguments.add(upload.computeFileHash());
             arguments.addAll(upload.getOptions().arguments());
 
-            audit.recordRequest(caller, reason == null ? "import_readings" : "correct_readings", arguments);
+            var _ = audit.recordRequest(
+                    caller,
+                    reason == null ? "import_readings" : "correct_readings",
+                    arguments,
+                    summary.correctedDeviceIds(),
+                    Optional::empty);
             delivery.storeBatches();
         } finally {
             filePermits.release();

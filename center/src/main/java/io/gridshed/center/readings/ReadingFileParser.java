@@ -70,7 +70,8 @@ final class ReadingFileParser {
             long estimatedCount,
             long missingCount,
             long skippedCount,
-            List<String> ignoredColumns) {
+            List<String> ignoredColumns,
+            List<String> correctedDeviceIds) {
         long countReadings() {
             return unownedCount
                     + readingCountByRegion.values().stream()
@@ -124,7 +125,12 @@ final class ReadingFileParser {
                 countByQuality[Quality.ESTIMATED.ordinal()],
                 countByQuality[Quality.MISSING.ordinal()],
                 rows.getSkippedCount(),
-                reader.getIgnoredColumns());
+                reader.getIgnoredColumns(),
+                correctionLines.keySet().stream()
+                        .map(ReadingKey::deviceId)
+                        .distinct()
+                        .sorted()
+                        .toList());
     }
 
     private void addRow(Row row) throws IOException {

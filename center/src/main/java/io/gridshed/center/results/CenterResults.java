@@ -2,6 +2,7 @@ package io.gridshed.center.results;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Throwables;
 import io.gridshed.center.service.Caller;
 import io.gridshed.center.service.RequestAuditor;
 import io.gridshed.center.service.RequestRunner;
@@ -10,7 +11,6 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.Page;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.Problem;
-import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
@@ -22,6 +22,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.server.http.Problems;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
@@ -35,6 +36,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -150,35 +153,41 @@ public final class CenterResults implements AutoCloseable {
                 () -> collector.requestVersion(VersionRequests.createRequest(body, eventId, request.getPrincipal())));
     }
 
-    private void auditRegionalRequest(Request request, ResultRequest body) {
-        audit.recordRequest(
-                Caller.fromRequest(request),
-                REQUEST_ACTION,
-                List.of(request.getPathParameter("event_id"), body, request.getPathParameter("region")));
+    private void auditRegionalRequest(Request request, ResultRequest body, Supplier<?> requestVersion) {
+        var _ = runAuditedRequest(
+                request,
+                List.of(request.getPathParameter("event_id"), body, request.getPathParameter("region")),
+                requestVersion);
     }
 
-    /** The request is recorded before any region publishes, so a refusal, which is known later, has its own entry. */
-    private ResultVersion runAuditedRequest(Request request, Object arguments, Supplier<ResultVersion> requestVersion) {
-        Caller caller = Caller.fromRequest(request);
-        audit.recordRequest(caller, REQUEST_ACTION, arguments);
-        try {
-            return requestVersion.get();
-        } catch (ProblemException e) {
-            Problem problem = e.getProblem();
-            if (problem.hasType(ProblemType.REFUSED) || problem.hasType(ProblemType.NOT_FOUND)) {
-                try {
-                    var _ = audit.recordRequest(
-                            new Caller(caller.principal(), caller.requestId() + "/refusal", caller.tokenId()),
-                            REQUEST_ACTION,
-                            arguments,
-                            () -> Optional.of(
-                                    RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, problem.detail())));
-                } catch (ProblemException recordedRefusal) {
-                    e.addSuppressed(recordedRefusal);
-                }
-            }
-            throw e;
+    /**
+     * Only the regions know whether a request is refused, so its one audit entry follows their answers. A version that they publish
+     * names the principal in its signed reason, also if this node fails before that entry.
+     */
+    private <T> T runAuditedRequest(Request request, Object arguments, Supplier<T> requestVersion) {
+        var attempt = new FutureTask<>(requestVersion::get);
+        var _ = audit.recordRequest(Caller.fromRequest(request), REQUEST_ACTION, arguments, () -> {
+            versions.log().awaitBarrier();
+            attempt.run();
+            return attempt.state() == Future.State.FAILED ? findRefusal(attempt.exceptionNow()) : Optional.empty();
+        });
+        // A repetition has not run it yet.
+        attempt.run();
+        if (attempt.state() == Future.State.FAILED) {
+            Throwables.throwIfUnchecked(attempt.exceptionNow());
         }
+        return attempt.resultNow();
+    }
+
+    private static Optional<Refusal> findRefusal(Throwable failure) {
+        Problem problem = Problems.fromException(failure);
+        return problem.hasType(ProblemType.REFUSED) || problem.hasType(ProblemType.NOT_FOUND)
+                ? Optional.of(RequestRunner.createRefusal(
+                        problem.hasType(ProblemType.REFUSED)
+                                ? Refusal.Reason.REASON_CONFLICT
+                                : Refusal.Reason.REASON_NOT_FOUND,
+                        problem.detail()))
+                : Optional.empty();
     }
 
     private ResultResponses.View computeView(Request request) {

@@ -18,6 +18,7 @@ import io.gridshed.server.http.ScanThrottle;
 import io.gridshed.server.http.SearchText;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,11 @@ public final class AuditService {
 
     /** Implements {@link RequestAuditor}. */
     public boolean recordRequest(
-            Caller caller, String action, Object arguments, Supplier<Optional<Refusal>> findRefusal) {
+            Caller caller,
+            String action,
+            Object arguments,
+            Collection<String> deviceIds,
+            Supplier<Optional<Refusal>> findRefusal) {
         String content = Mappers.JSON
                 .valueToTree(List.of(caller.principal(), action, arguments))
                 .toString();
@@ -56,7 +61,7 @@ public final class AuditService {
                         action,
                         arguments,
                         request -> {
-                            request.setIsRepeatable(true);
+                            request.setIsRepeatable(true).addAllSubjectDeviceIds(deviceIds);
                             findRefusal.get().ifPresent(request::setRefusal);
                         });
         return !isLegacy;

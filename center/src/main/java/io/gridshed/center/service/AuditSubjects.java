@@ -15,6 +15,9 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,12 +29,21 @@ record AuditSubjects(
         List<EventRecord> events, List<Restriction> restrictions, RoaringBitmap devices, DeviceDirectory directory) {
     private static final int MAX_LISTED_ID_COUNT = 100;
 
+    private static final Set<String> RESULT_ACTIONS = Set.of("request_results", "change_result_method");
+
+    /** The detail of an action on results is a JSON list that starts with the event. */
+    private static final Pattern RESULT_DETAIL = Pattern.compile("\\[\"([^\"]+)\",\\{");
+
     /** Leaves out the restrictions unless {@code role} may read them. */
     static AuditSubjects findSubjects(CenterState state, AuditRecord record, Role role) {
         List<String> eventIds = new ArrayList<>();
         List<String> restrictionIds = new ArrayList<>();
         var devices = new RoaringBitmap();
         if (record.getSite().equals(ClusterConfig.CENTER)) {
+            Matcher resultDetail = RESULT_DETAIL.matcher(record.getDetail());
+            if (RESULT_ACTIONS.contains(record.getAction()) && resultDetail.lookingAt()) {
+                eventIds.add(resultDetail.group(1));
+            }
             state.findDecision(record.getRequestId()).ifPresent(decision -> {
                 decision.getEventsList().forEach(event -> eventIds.add(event.getEventId()));
                 restrictionIds.add(decision.getRestrictionId());
@@ -72,9 +84,11 @@ record AuditSubjects(
                 : restriction.getRestriction();
     }
 
-    /** Streams every identifier and event name, also those beyond the limit of {@link #describeSubject}. */
+    /** Streams every identifier and event name, also those beyond the limit of {@link #describeSubject}, and the devices' homes. */
     Stream<String> streamSearchFields() {
-        return describeSubject(Integer.MAX_VALUE).streamValues();
+        return Stream.concat(
+                describeSubject(Integer.MAX_VALUE).streamValues(),
+                devices.stream().mapToObj(index -> directory.getRecord(index).getHomeId()));
     }
 
     AuditEntry.Subject describeSubject() {

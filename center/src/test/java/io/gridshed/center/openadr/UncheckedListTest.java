@@ -1,11 +1,17 @@
 package io.gridshed.center.openadr;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.FileUpload;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventSummary;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +31,28 @@ class UncheckedListTest {
         assertThat(listEventsWithClockAhead(/* isUnfinishedOnly= */ false))
                 .extracting(EventSummary::state)
                 .containsExactly(EventState.ACTIVE);
+    }
+
+    @Test
+    void listsAnExemptionThatHasEndedOnlyByAnUncheckedClock() throws IOException {
+        try (var center = new TestCenter(directory, "client_name: gridshed")) {
+            String list = "home_id,until\nh1," + TestCenter.START.plusSeconds(3600) + "\n";
+            var options = new FileUpload.Options(
+                    new Caller("admin", "k"), "list.csv", false, ColumnMapping.EMPTY, null, List.of());
+            center.services
+                    .exemptionImporter()
+                    .importExemptions(
+                            new FileUpload(options, new ByteArrayInputStream(list.getBytes(UTF_8))),
+                            OutputStream.nullOutputStream());
+
+            center.uncheckedOffsetMillis = 86_400_000;
+
+            assertThat(center.services
+                            .registry()
+                            .listExemptions(new PageRequest(null, 10), _ -> true)
+                            .items())
+                    .hasSize(1);
+        }
     }
 
     private List<EventSummary> listEventsWithClockAhead(boolean isUnfinishedOnly) throws IOException {

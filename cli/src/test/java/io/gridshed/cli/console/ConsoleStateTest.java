@@ -31,7 +31,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -144,7 +146,9 @@ class ConsoleStateTest {
             south.awaitText(".notice", "outcome unknown");
             south.clickButton("Back");
             south.page.unrouteAll();
-            south.awaitText(".notice", "Cancel of local: acknowledged");
+            south.awaitText(".notice", "Cancel of local: acknowledged", "Cancelled event IDs local");
+            south.clickLink("Audit log");
+            south.awaitText("tbody tr:first-child", "Cancel event");
         }
         tab.openPage("event?event=local");
         tab.editResponses("**/v1/events/local?*", status -> reportShed(status, 0.01));
@@ -665,7 +669,7 @@ class ConsoleStateTest {
         }
         tab.openPage("result?event=settled&version=1");
         List<String> lines = tab.downloadLines("Download CSV");
-        assertThat(lines.getFirst()).startsWith("event_id,event_name,event_date,version,region,device_id,");
+        assertThat(lines.getFirst()).startsWith("\uFEFFevent_id,event_name,event_date,version,region,device_id,");
         assertThat(lines.subList(1, lines.size())).hasSizeGreaterThan(25).isEqualTo(expectedRows);
 
         tab.editResponses("**/proof?*", ConsoleStateTest::shareFirstInterval);
@@ -700,6 +704,192 @@ class ConsoleStateTest {
                 .last()
                 .asString()
                 .contains(",2,south,");
+
+        tab.editResponses("**/changes?*", page -> {
+            JsonNode change = page.at("/changes/0");
+            page.putArray("changes").addAll(Collections.nCopies(300, change));
+        });
+        tab.page.reload();
+        tab.clickButton("Show more");
+        tab.clickButton("Show more");
+        tab.awaitText("main", "The largest 400 of 600 rows");
+        assertThat(tab.downloadLines("Download differences")).hasSize(601);
+    }
+
+    @Test
+    void showsTheRampsAndMissingIntervalsOfAProofAsItsRowCountsThem() {
+        tab.editResponses("**/proof?*", proof -> {
+            shareFirstInterval(proof);
+            ObjectNode readings = proof.withObject("/readings");
+            List.of("interval_offsets", "energy_wh", "flags")
+                    .forEach(name -> readings.withArray(name).remove(0));
+        });
+        tab.editResponses(
+                "**/settled/results",
+                versions -> versions.findParents("window_end")
+                        .forEach(parameters -> ((ObjectNode) parameters)
+                                .put(
+                                        "window_end",
+                                        Instant.parse(parameters
+                                                        .get("window_start")
+                                                        .asText())
+                                                .plusSeconds(10)
+                                                .toString())
+                                .withObject("/event")
+                                .put("ramp_out_interval_count", 1)));
+        tab.openPage("result?event=settled&version=1");
+
+        tab.page.locator("[aria-label='Device rows'] a").first().click();
+
+        tab.awaitText("[aria-label=Readings] tr:has-text('Ramp-out') td:nth-child(5)", "45.0");
+        tab.awaitText("main", "Sum of the intervals40.0 Wh", "Sum of the ramps45.0 Wh", "after its release");
+        tab.awaitCount("[aria-label=Readings] tr:has-text('Missing')", 0);
+        tab.inspectPage("proof-with-ramp");
+    }
+
+    @Test
+    void leavesFinishedEventsFinishedWhenAllAreStoppedBesideAPausedRegion() throws Exception {
+        for (String eventId : List.of("ramped", "regional", "running")) {
+            createEvent(eventId);
+        }
+        cluster.runCli("event cancel ramped --ramp 1s");
+        cluster.runCli("event cancel regional --site south");
+        startEvent("later");
+        cluster.center.cancelEvent(createKey(), "later", CancelRequest.IMMEDIATE);
+        cluster.runCli("results request ramped");
+        tab.openPage("result?event=settled&version=1");
+        String northDeviceId = tab.page
+                .locator("[aria-label='Device rows'] tr:has-text('north') a")
+                .first()
+                .textContent();
+        await().atMost(ConsoleCluster.TIMEOUT)
+                .until(() -> Instant.now().isAfter(getEvent("ramped").hardEnd().plusSeconds(4)));
+        cluster.pauseSite("south");
+        tab.awaitText(".alerts", "Region south is cut off");
+
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+
+        tab.clickLink("Events");
+        tab.awaitText("tr:has-text('Peak running')", "Cancel pending");
+        tab.awaitCount("tr:has-text('Not yet in effect')", 1);
+
+        tab.page.route("**/results/regions/south/**", _ -> {});
+        tab.openPage("result?event=settled&version=1");
+        tab.clickButton("Download CSV");
+        tab.awaitText(".notice", "Region south is cut off");
+        tab.openPage("proof?event=settled&version=1&device=" + northDeviceId);
+        tab.awaitText("main", "Selected, stratum", "No answer from south");
+
+        previewEvent("cut off");
+        tab.findField("north").uncheck();
+        tab.clickButton("Preview");
+        tab.awaitText("main", "the event cannot be created");
+        assertThat(tab.page.locator("main").textContent()).doesNotContain("Create event", "0.000", "None.");
+    }
+
+    @Test
+    void keepsTheEventFormThroughAReloadAndNamesItsInvalidField() {
+        previewEvent("draft");
+
+        tab.page.reload();
+
+        tab.awaitValue("Name", "draft");
+        tab.fillField("Feeders", ",");
+        tab.clickButton("Preview");
+        tab.awaitText("main .callout.critical", "Enter 1 to 5000 feeders");
+        tab.fillField("Start", "2020-01-01T12:00");
+        tab.clickButton("Preview");
+        tab.awaitText("main .callout.critical", "The start (2020-01-01 12:00");
+    }
+
+    @Test
+    void showsTheShortfallAndTheReplacedEndOfAnAmendment() {
+        startEvent("raised");
+        Instant end = getEvent("raised").end();
+        tab.openPage("event?event=raised");
+        tab.clickButton("Amend…");
+        tab.fillField("Target", "500");
+        tab.fillField(
+                "End",
+                end.plusSeconds(600)
+                        .atZone(ConsoleCluster.TIME_ZONE)
+                        .toLocalDateTime()
+                        .truncatedTo(ChronoUnit.MINUTES)
+                        .toString());
+
+        tab.clickButton("Review");
+
+        tab.awaitText("dialog[open]", "MW short of the target", "now " + formatTime(end));
+        tab.inspectPage("amendment");
+    }
+
+    @Test
+    void marksAMeasurementThatLacksARegionAndFitsNarrowScreens() {
+        String eventId = "narrow-" + "x".repeat(55);
+        DeviceDetails device = startEvent(eventId);
+        tab.page.setViewportSize(1280, 800);
+        tab.editResponses("**/v1/events/narrow*", status -> {
+            reportShed(status, 0.06);
+            status.withObject("/regions/0").remove("measured_mw");
+        });
+
+        tab.openPage("event?event=" + eventId);
+        tab.awaitText(".event-summary", "Measured, partial");
+        checkNoTableScrolls("event-at-1280");
+        tab.clickLink("Events");
+        tab.awaitText("tbody", "Peak settled");
+        checkNoTableScrolls("events-at-1280");
+
+        tab.page.setViewportSize(390, 800);
+        tab.openPage("home?home=" + device.homeId());
+        tab.awaitText(
+                "[aria-label=Devices]",
+                formatTime(device.live().commands().getLast().start()));
+        tab.awaitText("[aria-label=Commands]", "Curtail");
+        checkNoTableScrolls("home-on-a-phone");
+        tab.openPage("home?home=absent");
+        tab.awaitText("main", "No enrolled device has the home ID absent");
+    }
+
+    private void checkNoTableScrolls(String screenshotName) {
+        tab.inspectPage(screenshotName);
+        assertThat(
+                        tab.page.evaluate(
+                                "[...document.querySelectorAll('.table-container')].filter(table => table.scrollWidth > table.clientWidth).map(table => table.ariaLabel).join()"))
+                .isEqualTo("");
+    }
+
+    @Test
+    void importsAMedicalListByASavedMappingAndFindsACorrectionByItsHome(@TempDir Path directory) throws IOException {
+        cluster.runCli(
+                "mapping set billing",
+                Files.writeString(directory.resolve("billing.yaml"), "columns: {Premise: home_id}"));
+        tab.clickLink("Exemptions");
+        tab.clickButton("Import list…");
+        tab.findField("CSV file")
+                .setInputFiles(Files.writeString(
+                        directory.resolve("list.csv"), "Premise,Reason,Phone\nP-77,ventilator,555\n"));
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "no header with the columns");
+        tab.findField("Mapping").selectOption("billing");
+        tab.clickButton("Review");
+        tab.awaitText("dialog[open]", "New exemptions1", "Not enrolled yetLine 2", "Ignored columnsPhone");
+        tab.inspectPage("import-list");
+        tab.clickButton("Import");
+        tab.awaitText(".notice", "Import of list.csv: acknowledged");
+        tab.awaitText("tr:has-text('ventilator')", "P-77");
+
+        DeviceDetails device = cluster.center.getDevice(Population.formatDeviceId(650));
+        String row = "%s,%s,5,1\n"
+                .formatted(device.deviceId(), Instant.now().minusSeconds(7200).truncatedTo(ChronoUnit.HOURS));
+        cluster.runCli(
+                "readings correct --reason misread",
+                Files.writeString(
+                        directory.resolve("fix.csv"), "device_id,interval_start,interval_seconds,energy_wh\n" + row));
+        for (String id : List.of(device.deviceId(), device.homeId())) {
+            tab.searchSection("Audit log", id);
+            tab.awaitText("main[data-key*=search] tr:has-text('Correct readings')", "Device " + device.deviceId());
+        }
     }
 
     @Test
@@ -825,7 +1015,8 @@ class ConsoleStateTest {
         tab.clickButton("Back");
 
         tab.searchSection("Audit log", "tomorrow");
-        tab.awaitText("main[data-key*=search] tbody tr:first-child", "Request results", "Refused");
+        tab.awaitText("main[data-key*=search] tbody tr:first-child", "Request results", "Refused", "Event tomorrow");
+        tab.awaitCount("tbody tr:has-text('Request results')", 1);
         tab.openPage("event?event=absent");
         tab.awaitText("main", "Unknown event ID absent");
     }

@@ -174,7 +174,8 @@ final class FeederResultsBenchmark {
     private static ReplicatedLog startCenterNode(NodeContext context, ResultVersionChains chains, Closer closer)
             throws IOException {
         ReplicatedLog log = startLog(context, LogKind.CENTER, new ChainsStateMachine(chains), closer);
-        closer.register(CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _) -> true)::close);
+        closer.register(
+                CenterResults.startResults(context, new CenterLog(log), chains, (_, _, _, _, _) -> true)::close);
         return log;
     }
 

@@ -3,7 +3,6 @@ package io.gridshed.client.csv;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.gridshed.client.csv.CsvRecords.CsvRecord;
 import io.gridshed.client.format.InvalidInputException;
@@ -34,6 +33,7 @@ final class CheckedRows implements CsvReader.RowSource {
     /** In a list, which requires only an identifier, the last column that has one. Any text passes as such a row. Otherwise -1. */
     private final int lastIdentifierIndex;
 
+    private final List<String> headerKeys;
     private final Set<String> identifierKeys = new HashSet<>();
     private long rowCount;
     private int minCellCount;
@@ -52,7 +52,8 @@ final class CheckedRows implements CsvReader.RowSource {
             identifierKeys.addAll(List.of(
                     "homeid", "deviceid", header.keys.get(minSeparatorCount), header.keys.get(lastIdentifierIndex)));
         }
-        minCellCount = header.keys.size();
+        headerKeys = List.copyOf(Lists.transform(header.record.cells(), CsvHeader::toKey));
+        minCellCount = headerKeys.size();
         records = new CsvRecords(text, header.separator, header.record.lineNumber());
     }
 
@@ -84,9 +85,8 @@ final class CheckedRows implements CsvReader.RowSource {
     }
 
     private boolean repeatsHeader(CsvRecord row) {
-        return Iterables.elementsEqual(
-                Lists.transform(row.cells(), CsvHeader::toKey),
-                Lists.transform(header.record.cells(), CsvHeader::toKey));
+        return CsvHeader.toKey(row.getCell(0)).equals(headerKeys.getFirst())
+                && headerKeys.equals(Lists.transform(row.cells(), CsvHeader::toKey));
     }
 
     private void checkLines(CsvRecord row) {

@@ -34,11 +34,12 @@ final class CsvRecords {
     private final char separator;
     private final long precedingLineCount;
     private long nextLineNumber;
+    private int maxCellCount;
 
     /**
      * @param lines the record's lines without their quotes if it has several, and otherwise none
      * @param firstSeparatorIndex the first cell that has the separator in its quotes, or -1
-     * @param isUnterminated whether the text ends here without a line break
+     * @param isUnterminated whether the record is shorter than an earlier one, and the text ends here without a line break
      */
     record CsvRecord(
             long lineNumber,
@@ -76,11 +77,17 @@ final class CsvRecords {
         }
         List<String> cells = new ArrayList<>();
         int charCount = 0;
+        int firstSeparatorIndex = -1;
         boolean hasLineBreak = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             String cell = parser.getText();
+            for (int index = 0; index < cell.length(); index++) {
+                char character = cell.charAt(index);
+                hasLineBreak |= character == '\n' || character == '\r';
+                firstSeparatorIndex =
+                        character == separator && firstSeparatorIndex < 0 ? cells.size() : firstSeparatorIndex;
+            }
             cells.add(cell);
-            hasLineBreak |= cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
             charCount += cell.length() + 1;
             if (charCount > MAX_RECORD_CHARS) {
                 throw new JsonParseException("the row is longer than " + MAX_RECORD_CHARS + " characters");
@@ -88,11 +95,13 @@ final class CsvRecords {
         }
         List<String> lines =
                 hasLineBreak ? List.of(LINE_BREAK.split(Joiner.on(separator).join(cells), -1)) : List.of();
-        int firstSeparatorIndex = Iterables.indexOf(cells, cell -> cell.indexOf(separator) >= 0);
+
         cells.replaceAll(PADDING::trimFrom);
         long lineNumber = nextLineNumber;
         nextLineNumber += Math.max(1, lines.size());
-        boolean isUnterminated = precedingLineCount + parser.currentLocation().getLineNr() < nextLineNumber;
+        maxCellCount = Math.max(maxCellCount, cells.size());
+        boolean isUnterminated = cells.size() < maxCellCount
+                && precedingLineCount + parser.currentLocation().getLineNr() < nextLineNumber;
         return new CsvRecord(lineNumber, cells, lines, charCount, firstSeparatorIndex, isUnterminated);
     }
 }

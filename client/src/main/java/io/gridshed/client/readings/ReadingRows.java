@@ -87,8 +87,9 @@ public final class ReadingRows {
     public @Nullable Row readRow() throws IOException {
         while (!channels.hasRow() && reader.nextRow()) {
             String flow = direction.isPresent() ? direction.getCode() : "net";
-            List<String> codes = Lists.transform(qualities, Column::getCode);
-            if (unit.getCode().equals(ColumnMapping.SKIP)
+            List<String> codes =
+                    qualities.isEmpty() ? List.of() : List.copyOf(Lists.transform(qualities, Column::getCode));
+            if ((unit.isPresent() && unit.getCode().equals(ColumnMapping.SKIP))
                     || flow.equals(ColumnMapping.SKIP)
                     || codes.contains(ColumnMapping.SKIP)) {
                 skippedCount++;
@@ -153,7 +154,7 @@ public final class ReadingRows {
     private Unit resolveUnit(Column value) {
         Unit declared =
                 value.findUnit().orElse(value.equals(energy) ? null : value.equals(wattHours) ? Unit.WH : Unit.KWH);
-        Unit stated = unit.getCode().equals("default") ? declared : Unit.valueOf(Ascii.toUpperCase(unit.getCode()));
+        Unit stated = unit.isEmpty() ? declared : Unit.valueOf(Ascii.toUpperCase(unit.getCode()));
         if (stated == null) {
             throw value.createError("has no unit; add a unit column, or pass --mapping with {units: {\"%s\": kwh}}"
                     .formatted(value.getName()));

@@ -55,7 +55,7 @@ meanings:
       wh: []
       kwh: []
       mwh: []
-      default: [""]
+      "": []
       skip: [varh, kvarh, mvarh, vah, kvah, mvah, v]
   multiplier:
     names: [meter multiplier, billing multiplier]

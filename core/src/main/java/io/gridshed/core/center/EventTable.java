@@ -420,7 +420,18 @@ public final class EventTable {
                 .setIsCancelled(true)
                 .setCancelMillis(current.getIsCancelled() ? current.getCancelMillis() : nowMillis)
                 .setCancelRampMillis(rampMillis);
-        current.getSharesMap().forEach((region, share) -> reviseShare(current, event, region, share.getWatts()));
+        current.getSharesMap().forEach((region, share) -> {
+            reviseShare(current, event, region, share.getWatts());
+            if (share.getIsFinished()) {
+                // The cancel can change nothing there, so it waits for no delivery.
+                event.putShares(
+                        region,
+                        event.getSharesOrThrow(region).toBuilder()
+                                .setHardEndMillis(share.getHardEndMillis())
+                                .setDeliveredRevision(event.getRevision())
+                                .build());
+            }
+        });
         return putEvent(event.build());
     }
 

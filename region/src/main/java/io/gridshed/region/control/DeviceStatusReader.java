@@ -246,7 +246,8 @@ public final class DeviceStatusReader {
         return switch (action) {
             case Action.Release _ -> "release";
             case Action.SetpointOffset offset ->
-                "move the setpoint by " + offset.offsetTenthsCelsius() / 10.0 + " degrees Celsius";
+                "move the setpoint by " + offset.offsetTenthsCelsius() / 10.0
+                        + " degrees Celsius, up for cooling and down for heating";
             case Action.Cycling cycling -> "keep the compressor off " + cycling.offPercent() + "% of the time";
             case Action.WaterHeaterShed _ -> "heat water only to the comfort limit";
             case Action.BatteryDischarge discharge ->

@@ -74,7 +74,8 @@ class DeviceStatusReaderTest {
         Curtailment curtailment = getCurtailment();
         assertThat(curtailment.phase()).isEqualTo(Phase.ACTIVE);
         assertThat(curtailment.eventId()).isEqualTo("peak");
-        assertThat(curtailment.action()).isEqualTo("move the setpoint by 2.0 degrees Celsius");
+        assertThat(curtailment.action())
+                .isEqualTo("move the setpoint by 2.0 degrees Celsius, up for cooling and down for heating");
         assertThat(curtailment.until()).isStrictlyBetween(END, END.plus(WINDOW));
 
         advanceTo(END.minusMillis(1));

@@ -15,8 +15,8 @@ import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The routes for one region's versions. The center serves them for every region, and a region for itself. */
 public final class RegionalResultRoutes {
@@ -26,7 +26,13 @@ public final class RegionalResultRoutes {
     private final Function<String, RegionResultsClient> regionClients;
 
     private final ListedHashes listedHashes;
-    private final BiConsumer<Request, ResultRequest> auditor;
+    private final Auditor auditor;
+
+    /** Runs a request for a version, and records it with its outcome. */
+    @FunctionalInterface
+    public interface Auditor {
+        void runRequest(Request request, ResultRequest body, Supplier<?> requestVersion);
+    }
 
     /** The regional versions that the center has signed for. A rebuilt cell may have lost them. */
     @FunctionalInterface
@@ -36,9 +42,7 @@ public final class RegionalResultRoutes {
     }
 
     private RegionalResultRoutes(
-            Function<String, RegionResultsClient> regionClients,
-            ListedHashes listedHashes,
-            BiConsumer<Request, ResultRequest> auditor) {
+            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
         this.auditor = auditor;
         this.regionClients = regionClients;
         this.listedHashes = listedHashes;
@@ -46,17 +50,14 @@ public final class RegionalResultRoutes {
 
     public static List<Route> createRoutes(
             Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
-        return createRoutes(regionClients, listedHashes, (_, _) -> {});
+        return createRoutes(regionClients, listedHashes, (_, _, requestVersion) -> requestVersion.get());
     }
 
     /**
      * @param regionClients returns a region's client, or throws if this node does not serve the region
-     * @param auditor records a request for a version, before it is sent to the region
      */
     public static List<Route> createRoutes(
-            Function<String, RegionResultsClient> regionClients,
-            ListedHashes listedHashes,
-            BiConsumer<Request, ResultRequest> auditor) {
+            Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes, Auditor auditor) {
         RegionalResultRoutes routes = new RegionalResultRoutes(regionClients, listedHashes, auditor);
         return List.of(
                 Route.defineRoute(
@@ -123,8 +124,11 @@ public final class RegionalResultRoutes {
     private ResultResponses.RegionalVersions requestVersion(Request request) throws IOException {
         RegionResultsClient client = getClient(request);
         ResultRequest body = request.readJson(ResultRequest.class);
-        auditor.accept(request, body);
-        client.requestVersion(VersionRequests.createRequest(body, getEventId(request), request.getPrincipal()));
+        auditor.runRequest(
+                request,
+                body,
+                () -> client.requestVersion(
+                        VersionRequests.createRequest(body, getEventId(request), request.getPrincipal())));
         return listVersions(request);
     }
 
