@@ -38,7 +38,7 @@ export function describeState(event, isPending, nowMillis) {
     return { tone: "warning", headline: "Ramp-in" };
   }
   // The hard end covers the revision that each region follows, so nothing that is pending after it concerns a device.
-  const isOver = Date.parse(hardEnd) <= nowMillis;
+  const isOver = state === "ended" && Date.parse(hardEnd) <= nowMillis;
   if (!isDispatching(state) && isPending && !isOver) {
     return { tone: "critical", headline: state === "cancelled" ? "Cancel pending" : "End pending" };
   }

@@ -1,0 +1,28 @@
+package io.gridshed.client.csv;
+
+class KnownColumnsTest {
+    private static final Path DOCUMENT = Path.of("../docs/files.md");
+
+    @Test
+    void documentsEveryNameValueAndWordOfTheTable() throws IOException {
+        assertThat(Files.readString(DOCUMENT)).contains(streamLists(Mappers.JSON.valueToTree(KnownColumns.TABLE)).toList());
+    }
+
+    @Test
+    void readsTheDocumentedMappingBackFromItsJson() throws IOException {
+        String example = Files.readString(DOCUMENT).replaceFirst("(?s).*?```yaml(.*?)```.*", "$1");
+        String json = Mappers.JSON.writeValueAsString(Mappers.YAML.readValue(example, ColumnMapping.class));
+
+        assertThat(Mappers.JSON.writeValueAsString(Mappers.YAML.readValue(json, ColumnMapping.class))).isEqualTo(json).contains("{\"Y\":\"skip\"}", "MM/DD/YYYY", "[0-9A-Za-z]{15}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"columns: {Premise: home}", "columns: {Premise: }", "columns: {A B: ignore, a_b: home_id}", "constants: {home_id: h}", "units: {Load: hp}", "identifiers: {home_id: {pattern: '('}}"})
+    void refusesAnInvalidMapping(String text) {
+        assertThatThrownBy(() -> Mappers.YAML.readValue(text, ColumnMapping.class)).isInstanceOf(JsonProcessingException.class);
+    }
+
+    private static Stream<String> streamLists(JsonNode node) {
+        return node.isArray() ? Stream.of(node.valueStream().map(JsonNode::asText).map(text -> text.isEmpty() ? "empty" : "`" + text + "`").collect(Collectors.joining(", "))) : node.valueStream().flatMap(KnownColumnsTest::streamLists);
+    }
+}
