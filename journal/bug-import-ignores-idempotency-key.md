@@ -1,4 +1,4 @@
-# Imports do not bind their idempotency key (open)
+# Imports do not bind their idempotency key
 
 **Found by** an independent test of the API, on real processes.
 
@@ -9,4 +9,4 @@
 **Attempt.** A draft committed the key with the file's hash, and a marker after a complete list. Its ten tests passed, also for interrupted imports, but two nodes under one key still added a duplicate, and the audit log showed viewers the list's key.
 It was not adopted, since it had not run against the other tests or on real processes. A wrong marker would leave a listed home unprotected, whereas the bug only adds protection.
 
-**Test.** `ImportIdempotencyTest` is expected to fail, for a device file. The importer of lists takes no key, so it has no such test.
+**Fix.** See [reading files by declaration](declared-files.md#keys). `ImportIdempotencyTest` covers it.

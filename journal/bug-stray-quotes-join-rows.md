@@ -17,3 +17,5 @@ Joined rows still pass if their identifiers have no digit, or if none has the fo
 **Test.** `CsvReaderTest.refusesAQuotedValueThatContainsRows`, whose five cases failed before, and `readsAQuotedValueWithSeparatorsAndLineBreaks`.
 
 **Not verified.** An independent reader suspects that joined rows also pass if the remaining row has only a home, and they have only devices. `Building type: Medical` may now refuse a device file.
+
+This check was [replaced](declared-files.md#quotes).

@@ -396,6 +396,28 @@ class ProtectiveImportTest {
                 .isOne();
     }
 
+    @Test
+    void exemptsNoNeighborOfAnExactIdentifier() throws IOException {
+        String mapping = "{identifiers: {home_id: {exact: true}, device_id: {exact: true}}}";
+        importExemptions(
+                services,
+                RegistryCluster.createUpload(
+                        createCaller(),
+                        "list.csv",
+                        "home_id\nH-1\n",
+                        Mappers.YAML.readValue(mapping, ColumnMapping.class)));
+        assertThat(cluster.north.isExempt("d1")).isFalse();
+        importMapped(DEVICE_HEADER + "D1,north,thermostat,3,H1\n", mapping);
+
+        services.exemptions()
+                .addExemption(
+                        createCaller(), new ExemptionRequest(null, List.of("d1"), List.of("h1"), null, null, null));
+
+        assertThat(cluster.north.isExempt("d1")).isTrue();
+        assertThat(cluster.north.isExempt("D1")).isFalse();
+        assertThat(cluster.north.state.listHomeSpellings(List.of("H1"))).containsExactly("H1");
+    }
+
     private ImportReport importMapped(String file, String mapping) throws IOException {
         return importDevices(
                 services,

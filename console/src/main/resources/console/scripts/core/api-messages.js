@@ -37,7 +37,8 @@ export function localizeMessage(message, timeZone) {
       .replace(/\b\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z/g, (time) =>
         !timeZone || Number.isNaN(Date.parse(time)) ? time : timeZone.formatDateTime(time),
       )
-      .replace(/^scope\.(\w+) must have (\d+ to \d+) elements/, "Enter $2 $1, or leave the field blank")
+      .replace(/^scope: scope\.(\w+) must have (\d+ to \d+) elements/, "Enter $2 $1, or leave the field blank")
+      .replace(/^Cancelled event_ids=\[(.*)\]$/, (_, ids) => (ids ? `Cancelled: ${ids}.` : "No event was running."))
       // A preview shows the capacity for the whole event, and the guard compares with another figure.
       .replace(/ times the capacity of /, " times the capacity at the start, ")
       .replace(/\btarget_mw=(\d+(\.\d+)?(E\d+)?)/g, (_, value) => `the target of ${formatTarget(Number(value))}`)

@@ -191,22 +191,20 @@ function renderAmendment(context, status, request, preview) {
   const targetMw = request.target_mw ?? event.target_mw;
   const targetRatio = event.target_mw > 0 ? targetMw / event.target_mw : 1;
   const homeCount = sumValues(status.regions, (region) => region.assigned_home_count);
-  const expectedHomeCount = homeCount > 0 ? homeCount * targetRatio : preview?.home_count;
+
   const unreachableRegions = status.unreachable_regions.join(", ");
   const closedRegions = listClosedRegions(status);
   const openRegions = Object.keys(event.shares_mw).filter((region) => !closedRegions.includes(region));
   const openMw = sumValues(openRegions, (region) => event.shares_mw[region]) * targetRatio;
-  const capacitiesMw = openRegions.map((name) => status.regions.find(({ region }) => region === name)?.capacity_mw);
-  const capacityMw =
-    preview?.unreachable_regions.length === 0
-      ? preview.capacity_mw
-      : capacitiesMw.includes(undefined)
-        ? undefined
-        : sumValues(capacitiesMw, (megawatts) => megawatts);
+  const capacityMw = unreachableRegions ? undefined : (preview ?? status.plan)?.capacity_mw;
+  const expectedHomeCount =
+    homeCount > 0
+      ? (homeCount * Math.min(targetMw, Math.max(event.target_mw, capacityMw ?? targetMw))) / event.target_mw
+      : preview?.home_count;
   return [
     renderFigures([
       ["Target", formatTarget(targetMw), `now ${formatTarget(event.target_mw)}`],
-      ["Capacity", `${formatQuantity(capacityMw)} MW`, preview ? "for the whole event" : "at present"],
+      ["Capacity", `${formatQuantity(capacityMw)} MW`, preview ? "for the whole event" : "until the present end"],
       [
         "Homes",
         formatEstimate(unreachableRegions ? undefined : expectedHomeCount, 2),

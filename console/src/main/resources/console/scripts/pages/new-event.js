@@ -242,7 +242,7 @@ function renderPreview(context, preview, request) {
   const scale = preview.capacity_mw;
   return [
     renderPreviewSummary(context, preview, request),
-    !isRefused(preview, request) &&
+    preview.regions.length > 0 &&
       preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
     preview.plan && renderPlanChart(preview.plan, context.timeZone),
     preview.regions.length > 0 &&

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.gridshed.center.service.DeviceRows.Change;
+import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Unit;
@@ -13,6 +14,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.Spellings;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
@@ -49,6 +51,8 @@ final class DeviceFileParser {
     private final Set<String> programs;
     private final DeviceDirectory directory;
     private final int initialDeviceCount;
+    private final ColumnMapping.IdentifierRule deviceIdRule;
+    private final ColumnMapping.IdentifierRule homeIdRule;
     private final Predicate<DeviceRecord> isExempt;
     private final DeviceRows rows;
     private final Column deviceId;
@@ -102,6 +106,8 @@ final class DeviceFileParser {
         directory = registry.directory();
         initialDeviceCount = registry.initialDeviceCount();
         isExempt = registry.isExempt();
+        deviceIdRule = reader.getMapping().getIdentifierRule("device_id");
+        homeIdRule = reader.getMapping().getIdentifierRule("home_id");
         deviceId = reader.getColumn("device_id");
         region = reader.getColumn("region");
         deviceType = reader.getColumn("device_type");
@@ -244,6 +250,9 @@ final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         metering.parseInto(device);
+        device.setExactIdMask(device.getExactIdMask()
+                | (deviceIdRule.isExact(device.getDeviceId()) ? DeviceTable.EXACT_DEVICE_ID : 0)
+                | (homeIdRule.isExact(device.getHomeId()) ? DeviceTable.EXACT_HOME_ID : 0));
         DeviceRecord record = device.build();
         eligibility.checkProtection(() -> isExempt.test(record));
         return record;

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,14 +133,23 @@ final class ExemptionFileParser {
         }
     }
 
+    private @Nullable List<String> listIds(String meaning, String id, UnaryOperator<List<String>> addSpellings) {
+        if (id.isEmpty()) {
+            return null;
+        }
+        return reader.getMapping().getIdentifierRule(meaning).isExact(id)
+                ? List.of(id)
+                : addSpellings.apply(List.of(id));
+    }
+
     private Row createRow(TextRow row, DeviceDirectory directory, @Nullable Instant end) {
         try {
             return new Row(
                     row.lineNumber(),
                     new ExemptionRequest(
                             ExemptionKind.EXEMPTION,
-                            row.deviceId().isEmpty() ? null : directory.listDeviceSpellings(List.of(row.deviceId())),
-                            row.homeId().isEmpty() ? null : directory.listHomeSpellings(List.of(row.homeId())),
+                            listIds("device_id", row.deviceId(), directory::listDeviceSpellings),
+                            listIds("home_id", row.homeId(), directory::listHomeSpellings),
                             Strings.emptyToNull(row.reason()),
                             end,
                             /* eventId= */ null));

@@ -146,7 +146,7 @@ class ConsoleStateTest {
             south.awaitText(".notice", "outcome unknown");
             south.clickButton("Back");
             south.page.unrouteAll();
-            south.awaitText(".notice", "Cancel of local: acknowledged", "Cancelled event IDs local");
+            south.awaitText(".notice", "Cancel of local: acknowledged");
             south.clickLink("Audit log");
             south.awaitText("tbody tr:first-child", "Cancel event");
         }
@@ -468,7 +468,7 @@ class ConsoleStateTest {
         tab.fillField("Duration", "60");
         tab.fillField("Start", "2020-07-01T17:00");
         tab.clickButton("Preview");
-        tab.awaitText("main .callout", "The end 2020-07-01 18:00:00 CDT must be after");
+        tab.awaitText("main .callout", "The start (2020-07-01 17:00:00 CDT) has passed");
         tab.fillField("Start", "2090-07-01T17:00");
         tab.clickButton("Preview");
         tab.clickButton("Create event…");
@@ -565,7 +565,11 @@ class ConsoleStateTest {
         tab.searchSection("Devices", device.homeId());
         DeviceDetails.Curtailment curtailment = device.live().curtailment();
         assertThat(curtailment.until()).isAfterOrEqualTo(getEvent("ramp").end());
-        tab.awaitText("tr:has-text('" + device.deviceId() + "')", "Curtailed", curtailment.action(), "Peak ramp");
+        tab.awaitText(
+                "[aria-label=Devices] tr:has-text('" + device.deviceId() + "')",
+                "Curtailed",
+                curtailment.action(),
+                "Peak ramp");
         tab.inspectPage("home");
         tab.clickLink(device.deviceId());
         tab.awaitText("main", "Until" + formatTime(curtailment.until()), "MeteringMetered");
@@ -614,7 +618,7 @@ class ConsoleStateTest {
             south.awaitCount("a:text-is('" + northHomeId + "')", 0);
             removeExemption(south, southHomeId);
             south.clickLink("Audit log");
-            south.awaitText("tr:has-text('Remove restrictions')", "Home " + southHomeId);
+            south.awaitText("tr:has-text('Remove exemption')", "Home " + southHomeId);
         }
         removeExemption(tab, northHomeId);
         await().atMost(ConsoleCluster.TIMEOUT)
@@ -749,28 +753,30 @@ class ConsoleStateTest {
 
     @Test
     void leavesFinishedEventsFinishedWhenAllAreStoppedBesideAPausedRegion() throws Exception {
-        for (String eventId : List.of("ramped", "regional", "running")) {
+        for (String eventId : List.of("gradual", "regional")) {
             createEvent(eventId);
         }
-        cluster.runCli("event cancel ramped --ramp 1s");
-        cluster.runCli("event cancel regional --site south");
-        startEvent("later");
-        cluster.center.cancelEvent(createKey(), "later", CancelRequest.IMMEDIATE);
-        cluster.runCli("results request ramped");
+        cluster.runCli("event cancel gradual --ramp 1s");
+        try (ConsoleTab south = signIn("south")) {
+            south.clickButton("Stop all…");
+            south.clickButton("Stop all events");
+            south.awaitText(".notice", "Cancelled: ", "regional");
+        }
+        startEvent("ongoing");
         tab.openPage("result?event=settled&version=1");
         String northDeviceId = tab.page
                 .locator("[aria-label='Device rows'] tr:has-text('north') a")
                 .first()
                 .textContent();
         await().atMost(ConsoleCluster.TIMEOUT)
-                .until(() -> Instant.now().isAfter(getEvent("ramped").hardEnd().plusSeconds(4)));
+                .until(() -> Instant.now().isAfter(getEvent("gradual").hardEnd().plusSeconds(4)));
         cluster.pauseSite("south");
         tab.awaitText(".alerts", "Region south is cut off");
 
         cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
 
         tab.clickLink("Events");
-        tab.awaitText("tr:has-text('Peak running')", "Cancel pending");
+        tab.awaitText("tr:has-text('Peak ongoing')", "Cancel pending");
         tab.awaitCount("tr:has-text('Not yet in effect')", 1);
 
         tab.page.route("**/results/regions/south/**", _ -> {});
@@ -797,9 +803,6 @@ class ConsoleStateTest {
         tab.fillField("Feeders", ",");
         tab.clickButton("Preview");
         tab.awaitText("main .callout.critical", "Enter 1 to 5000 feeders");
-        tab.fillField("Start", "2020-01-01T12:00");
-        tab.clickButton("Preview");
-        tab.awaitText("main .callout.critical", "The start (2020-01-01 12:00");
     }
 
     @Test
@@ -831,6 +834,7 @@ class ConsoleStateTest {
         tab.editResponses("**/v1/events/narrow*", status -> {
             reportShed(status, 0.06);
             status.withObject("/regions/0").remove("measured_mw");
+            status.putArray("unmeasured_regions").add("north");
         });
 
         tab.openPage("event?event=" + eventId);

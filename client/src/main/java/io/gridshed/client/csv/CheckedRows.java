@@ -1,6 +1,7 @@
 package io.gridshed.client.csv;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
@@ -73,6 +74,12 @@ final class CheckedRows implements CsvReader.RowSource {
                     return row;
                 }
             }
+        } catch (StreamConstraintsException _) {
+            throw createError(
+                    sourceName,
+                    records.getNextLineNumber(),
+                    "malformed CSV: a line is longer than %d characters, or a quote is not closed"
+                            .formatted(CsvRecords.MAX_RECORD_CHARS));
         } catch (JsonProcessingException e) {
             throw createError(sourceName, records.getNextLineNumber(), "malformed CSV: " + e.getOriginalMessage());
         }

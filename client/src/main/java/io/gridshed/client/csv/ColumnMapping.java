@@ -76,7 +76,7 @@ public record ColumnMapping(
         }
 
         public boolean isExact(String id) {
-            return exact == exactNumbers || !Spellings.isNumeric(id) ? exact : exactNumbers;
+            return (exact == exactNumbers || !Spellings.isNumeric(id)) ? exact : exactNumbers;
         }
     }
 

@@ -1,9 +1,9 @@
 package io.gridshed.client.csv;
 
-import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
@@ -90,7 +90,7 @@ final class CsvRecords {
             cells.add(cell);
             charCount += cell.length() + 1;
             if (charCount > MAX_RECORD_CHARS) {
-                throw new JsonParseException("the row is longer than " + MAX_RECORD_CHARS + " characters");
+                throw new StreamConstraintsException("charCount=" + charCount);
             }
         }
         List<String> lines =

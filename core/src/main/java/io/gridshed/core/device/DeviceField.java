@@ -30,5 +30,7 @@ public enum DeviceField {
     METER_IMPORT_LIMIT_WATTS,
 
     /** 1 or 0. */
-    IS_METER_RANGE_KNOWN
+    IS_METER_RANGE_KNOWN,
+    /** As in {@code DeviceRecord}. */
+    EXACT_ID_MASK
 }

@@ -34,6 +34,11 @@ import org.roaringbitmap.RoaringBitmapWriter;
  * <p>The apply thread writes; any thread reads without locks.
  */
 public final class DeviceTable {
+    /** This and the next are the bits of {@link DeviceField#EXACT_ID_MASK}. */
+    public static final int EXACT_DEVICE_ID = 1;
+
+    public static final int EXACT_HOME_ID = 2;
+
     /** The indexes of a smaller table are rebuilt in milliseconds. */
     private static final int MIN_PARALLEL_DEVICE_COUNT = 100_000;
 
@@ -161,12 +166,20 @@ public final class DeviceTable {
     public List<String> listHomeSpellings(List<String> names) {
         return homeSpellings.listWithSpellings(
                 names,
-                other -> !findDevicesByName(DeviceField.HOME, List.of(other)).isEmpty());
+                other -> !findDevicesByName(DeviceField.HOME, List.of(other)).isEmpty(),
+                name -> findHomeDevices(List.of(name)).stream().anyMatch(index -> isExact(index, EXACT_HOME_ID)));
     }
 
     /** Returns {@code ids}, followed by their other spellings that name an owned device. Not for the apply thread. */
     public List<String> listDeviceSpellings(List<String> ids) {
-        return deviceSpellings.listWithSpellings(ids, other -> isOwned(deviceIds.findIndex(other)));
+        return deviceSpellings.listWithSpellings(
+                ids,
+                other -> isOwned(deviceIds.findIndex(other)),
+                id -> isExact(deviceIds.findIndex(id), EXACT_DEVICE_ID));
+    }
+
+    private boolean isExact(int deviceIndex, int bit) {
+        return deviceIndex != DeviceIdTable.NOT_FOUND && (getValue(DeviceField.EXACT_ID_MASK, deviceIndex) & bit) != 0;
     }
 
     /** Scans the published devices. */
@@ -199,6 +212,7 @@ public final class DeviceTable {
         setValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex, device.getMeterExportLimitWatts());
         setValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex, device.getMeterImportLimitWatts());
         raiseValue(DeviceField.IS_METER_RANGE_KNOWN, deviceIndex, device.getIsMeterRangeKnown() ? 1 : 0);
+        setValue(DeviceField.EXACT_ID_MASK, deviceIndex, device.getExactIdMask());
         setName(DeviceField.HOME, deviceIndex, device.getHomeId());
         setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
         setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());

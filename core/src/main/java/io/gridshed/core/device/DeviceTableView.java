@@ -176,6 +176,7 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))
                 .setRefreshSeconds(getRefreshSeconds(deviceIndex))
                 .setMeterExportLimitWatts(getValue(DeviceField.METER_EXPORT_LIMIT_WATTS, deviceIndex))
+                .setExactIdMask(table.get().getValue(DeviceField.EXACT_ID_MASK, deviceIndex))
                 .setIsMeterRangeKnown(isMeterRangeKnown(deviceIndex))
                 .setMeterImportLimitWatts(getValue(DeviceField.METER_IMPORT_LIMIT_WATTS, deviceIndex))
                 .build();

@@ -37,7 +37,8 @@ public final class PackedRecords {
     private static final int COMFORT_MAXIMUM = 10;
     private static final int KEY_GENERATION = 11;
     private static final int IS_METER_RANGE_KNOWN = 12;
-    private static final int VALUE_COUNT = 13;
+    private static final int EXACT_ID_MASK = 13;
+    private static final int VALUE_COUNT = 14;
 
     /** The varints of the mask and the values, and five identifiers. */
     private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 5 * (2 + DeviceIdTable.MAX_ID_BYTES);
@@ -73,7 +74,8 @@ public final class PackedRecords {
                     | setValue(COMFORT_MINIMUM, record.getComfortMinimumTenths())
                     | setValue(COMFORT_MAXIMUM, record.getComfortMaximumTenths())
                     | setValue(KEY_GENERATION, record.getKeyGeneration())
-                    | setValue(IS_METER_RANGE_KNOWN, record.getIsMeterRangeKnown() ? 1 : 0);
+                    | setValue(IS_METER_RANGE_KNOWN, record.getIsMeterRangeKnown() ? 1 : 0)
+                    | setValue(EXACT_ID_MASK, record.getExactIdMask());
             writeVarint(output, mask);
             for (; mask != 0; mask &= mask - 1) {
                 int field = Integer.numberOfTrailingZeros(mask);
@@ -159,6 +161,7 @@ public final class PackedRecords {
                 .setMeterExportLimitWatts(values[METER_EXPORT_LIMIT])
                 .setComfortMinimumTenths(values[COMFORT_MINIMUM])
                 .setComfortMaximumTenths(values[COMFORT_MAXIMUM])
+                .setExactIdMask(values[EXACT_ID_MASK])
                 .setKeyGeneration(values[KEY_GENERATION])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN] != 0)
                 .build();

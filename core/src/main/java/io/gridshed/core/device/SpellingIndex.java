@@ -23,12 +23,13 @@ final class SpellingIndex {
         this.ids = ids;
     }
 
-    /** Returns {@code requestedIds}, followed by those of their other spellings that {@code isInUse} accepts. */
-    List<String> listWithSpellings(List<String> requestedIds, Predicate<String> isInUse) {
+    /** Returns {@code requestedIds}, followed by those of their other spellings that {@code isInUse} accepts. An exact one has none. */
+    List<String> listWithSpellings(List<String> requestedIds, Predicate<String> isInUse, Predicate<String> isExact) {
         return Stream.concat(
                         requestedIds.stream(),
                         requestedIds.stream()
-                                .flatMap(id -> findOtherSpellings(id).stream())
+                                .flatMap(id -> findOtherSpellings(id).stream()
+                                        .filter(other -> !isExact.test(id) && !isExact.test(other)))
                                 .filter(isInUse))
                 .distinct()
                 .toList();

@@ -75,6 +75,7 @@ final class EnrollmentApplier {
                 .clearMeterExportLimitWatts()
                 .clearMeterImportLimitWatts()
                 .clearIsMeterRangeKnown()
+                .clearExactIdMask()
                 .build();
     }
 }

@@ -42,7 +42,7 @@ class PackedRecordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0294", "200500000000", "80400100000000", "004001610000", "00ff000000"})
+    @ValueSource(strings = {"0294", "200500000000", "8080010100000000", "004001610000", "00ff000000"})
     void refusesMalformedInput(String hex) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> PackedRecords.decodeRecords(ByteString.fromHex(hex)))

@@ -50,7 +50,9 @@ public final class RegionalResultRoutes {
 
     public static List<Route> createRoutes(
             Function<String, RegionResultsClient> regionClients, ListedHashes listedHashes) {
-        return createRoutes(regionClients, listedHashes, (_, _, requestVersion) -> requestVersion.get());
+        return createRoutes(regionClients, listedHashes, (_, _, requestVersion) -> {
+            var _ = requestVersion.get();
+        });
     }
 
     /**
