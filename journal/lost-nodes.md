@@ -75,3 +75,25 @@ The slowest device after `power-loss` is still worse: over 120 s against 95 s.
 Spin finds no violation with six voters, two of them silent and one restarting (20,042,942 states). That search alone proves little: it also passes without the term fence,
 because two quorums of four share two voters, and only one forgets. The useful argument is that four of six include three of any five. So the model of five voters, whose injected bugs
 all fail, covers six even if the sixth forgets everything. That a site serves again is outside the models; `zone-loss.yaml` shows it.
+
+## On real processes
+
+One run each, on a shared 32-core machine with a load average of 60 to 200. Times are the worst region's p95 and p99.
+
+| Scenario | Dispatch | Cancel | Violations | Polled figures within their margin |
+|---|---|---|---|---|
+| `two-nodes-lost.yaml`, on 4 cores | 18.1 s, 28.4 s; slowest 50 s | 12.1 s, 16.8 s; slowest 46 s | 0 | 9 of 9 |
+| `zone-loss.yaml`, with only 140,000 devices | 2.0 s, 2.2 s | 1.0 s, 2.6 s | 0 | 10 of 10 |
+
+In the first, the fleet connected slowly while the load average was above 300, and one node was left with 158,000 sessions instead of 96,000. We have no such run of the earlier firmware.
+
+## Changed tests
+
+| Test | Before | Now |
+|---|---|---|
+| `CoapSessionsTest`: replies of the primary in 1,000 s | 10 | 40 |
+| `CoapSessionsTest`: probed intervals | The standby's, up to 55 s | Both sessions', 25 or 50 s |
+| The gateway's `SessionTest`: replies per request | 0.125 to 0.22 | 0.5 to 0.56 |
+| `DeviceAddressTest`: the probe's delay | 115 s | 60 s |
+| `SyncReadingsTest` | No acknowledgement during two heartbeats | None in the sync that first carries a reading |
+| `PushTest`: the delay that makes a device ask both nodes; the run | 400 ms; 1.5 s | 550 ms; 1.8 s, because the device no longer timed out |
