@@ -18,6 +18,9 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Selection and control
 
+- [One plan over the whole event](event-plan.md)
+- [Events have steps](event-steps.md)
+- [The shed of silent devices](silent-devices.md)
 - [Selecting devices without a sort or a scan](dispatch-selection.md)
 - [A round's entry that does not grow with the region](constant-size-rounds.md)
 - [Capacity that an event could not reach](stranded-capacity.md)
@@ -28,6 +31,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Commands and the registry
 
+- [One record of when a device may have been curtailed](curtailment-periods.md)
 - [Shadow table: one shared immutable record per decision](shadow-table.md)
 - [When a region acknowledges a release](acknowledgement.md)
 - [Delivering from the center to the regions](center-delivery.md)
@@ -40,6 +44,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Device protocol
 
+- [Reaching a device that loses both of its nodes](lost-nodes.md)
 - [CoAP or MQTT as the main transport](device-transports.md)
 - [Device wire protocol and session handshake](device-wire-protocol.md)
 - [Sessions, keepalives and metering in the agent](device-sessions.md)
@@ -63,6 +68,10 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Replication and recovery
 
+- [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
+- [Refilling a voter](refill.md)
+- [Reaching a region that the center's leader has no route to](relay-between-center-nodes.md)
+- [Which site may call which method](rpc-access.md)
 - [Making Ratis safe with old disks, retransmissions and leader changes](ratis-safeguards.md)
 - [The read barrier: a quorum read, not a no-op entry](read-barrier.md)
 - [How soon a cell replaces a silent leader](failover-time.md)
@@ -92,6 +101,9 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Operator interfaces
 
+- [Reading files by declaration](declared-files.md)
+- [False states in the console and the audit log](false-status.md)
+- [The HTTP client](http-client.md)
 - [Tokens, routes and errors of the operator API](operator-api.md)
 - [Least privilege](least-privilege.md)
 - [Keeping capacity for an emergency](overload.md)
