@@ -425,6 +425,7 @@ class PollingTest {
         Path backup = center.createBackup();
         server.putEvent("e1", START, createEventDocument("p1", START, 500, 600));
         center.awaitEvent(EVENT_ID, _ -> true);
+        center.awaitDecisionCopy();
         center.stopAfterDeliveries();
         server.events.remove("e1");
 
