@@ -59,4 +59,5 @@ from 10 s to 440 s, and lost its leader at 59 s and, in the gap, at 200 s. The h
 | An event that is deleted in a gap of 25 s never resumes in a cut-off region | That contradicts invariant 2. `ServerTest` and the P4 checker require it after 15 minutes without contact |
 | Simulation: every commanded interval of a window is paid | Those outside the requested gaps are, and those inside must not be |
 | P9: rounds from the start to the end | Rounds in every occurrence that the region may start |
+| P5: a whole curtailment is checked against the gaps known to its last command | Each command is checked for the time that the device held it. In seed 2000291 at 671a7102, an amend added a gap that began and ended while the device was offline |
 | An expected failure at seed 1207043 | Removed: the seed draws another workload. Its bug was not fixed by this change |

@@ -46,6 +46,9 @@ final class ExpiryChecker extends PromiseChecker {
             checkEndedInGaps(device, row.timeMicros() - row.lagMicros());
         }
         if (row.kind() == DeviceLogKind.APPLIED && command != null && command.isCurtailment()) {
+            if (facts.deviceStates.isCurtailing[device]) {
+                checkEndedInGaps(device, row.timeMicros() - row.lagMicros());
+            }
             if (!Objects.equals(facts.findEvent(command.eventId()), facts.deviceStates.curtailmentEvent[device])) {
                 beganMicros[device] = row.timeMicros();
             }
@@ -67,7 +70,10 @@ final class ExpiryChecker extends PromiseChecker {
         }
     }
 
-    /** A curtailment that began before a gap, or earlier in it than the lead of slow appliances, must end within the restore window. */
+    /**
+     * A curtailment that began before a gap, or earlier in it than the lead of slow appliances, must end within the restore window.
+     * Checks the held command from {@code appliedMicros} to {@code endMicros}, against the gaps that existed when it was sent.
+     */
     private void checkEndedInGaps(int device, long endMicros) {
         EventFacts event = facts.deviceStates.curtailmentEvent[device];
         if (event == null || event.committedAttempts.isEmpty()) {
@@ -78,13 +84,14 @@ final class ExpiryChecker extends PromiseChecker {
                 .findCertainGaps(facts.devices.getRegions(device), sentMicros)
                 .asRanges()) {
             long returnMicros = gap.lowerEndpoint() + event.maxRestoreWindowMicros + RunFacts.SERVER_SKEW_MICROS;
+            long deadlineMicros = Math.max(returnMicros, appliedMicros[device]);
             long nextBeginMicros =
                     Math.max(gap.lowerEndpoint(), gap.upperEndpoint() - MAX_LEAD_MICROS) - RunFacts.SERVER_SKEW_MICROS;
             if (event.startMicros < gap.lowerEndpoint()
-                    && returnMicros < gap.upperEndpoint()
+                    && deadlineMicros < gap.upperEndpoint()
                     && beganMicros[device] < nextBeginMicros) {
                 checkCase(
-                        endMicros <= Math.max(returnMicros, appliedMicros[device]),
+                        endMicros <= deadlineMicros,
                         () ->
                                 "device_id=%s is curtailed for event_id=%s at time_us=%d, although a gap began at time_us=%d"
                                         .formatted(

@@ -2,6 +2,7 @@ package io.gridshed.simulator.check;
 
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.OperatorRecord.Outcome;
 import org.junit.jupiter.api.Test;
 
 class StepPromisesTest {
@@ -13,6 +14,24 @@ class StepPromisesTest {
     @Test
     void detectsACurtailmentThatLastsIntoAGap() {
         createCurtailment(590).assertViolates("although a gap began", Promise.P5);
+    }
+
+    @Test
+    void acceptsACurtailmentInAGapThatWasAddedWhileTheDeviceWasOffline() {
+        HistoryBuilder history = HistoryBuilder.createCurtailedHistory(700)
+                .addRow(40, "n1", DeviceLogKind.LINK_DOWN)
+                .setRequestedGap(100, 650)
+                .amendEvent(50, "amend", Outcome.ACKNOWLEDGED, 2);
+        reconnectAfterGap(history).assertKeeps(Promise.P5);
+    }
+
+    @Test
+    void detectsACurtailmentOfAnOfflineDeviceInAGapThatPredatesItsCommand() {
+        HistoryBuilder history = new HistoryBuilder(700)
+                .setRequestedGap(100, 650)
+                .curtailDevice()
+                .addRow(40, "n1", DeviceLogKind.LINK_DOWN);
+        reconnectAfterGap(history).assertViolates("although a gap began", Promise.P5);
     }
 
     @Test
@@ -41,6 +60,12 @@ class StepPromisesTest {
                 .submitEvent(10)
                 .curtailDevice()
                 .addRow(endSeconds, "n1", DeviceLogKind.CURTAILMENT_ENDED);
+    }
+
+    private static HistoryBuilder reconnectAfterGap(HistoryBuilder history) {
+        return history.addRow(655, "n1", DeviceLogKind.LINK_UP)
+                .deliverCommand(660, "n1", HistoryBuilder.createCurtailment(20, 900))
+                .addRow(690, "n1", DeviceLogKind.CURTAILMENT_ENDED);
     }
 
     private static HistoryBuilder createCutOffHistory(int gapEndSeconds) {
