@@ -237,11 +237,13 @@ final class RoundApplier {
 
     private Shadow createCurtailment(TrackedEvent tracked, long limitEndMillis, long startByMillis) {
         EventSpec spec = tracked.event().getSpec();
+        // A device interrupts its running curtailment until the lower bound of its clock reaches not_before.
+        boolean continuesAtOnce = startByMillis != 0 && round.getNotBeforeMillis() <= context.timeMillis();
         return context.createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
                 .setEventId(spec.getEventId())
                 .setEventRevision(spec.getRevision())
                 .setActions(spec.hasActions() ? spec.getActions() : round.getDefaultActions())
-                .setNotBeforeMillis(round.getNotBeforeMillis())
+                .setNotBeforeMillis(continuesAtOnce ? 0 : round.getNotBeforeMillis())
                 .setLeaseStartMillis(tracked.getLeaseStartMillis(context.timeMillis()))
                 .setRestoreStartMillis(spec.getEndMillis())
                 .setRestoreWindowMillis(spec.getRestoreWindowMillis())

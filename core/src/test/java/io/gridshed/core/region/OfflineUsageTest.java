@@ -103,6 +103,20 @@ class OfflineUsageTest {
     }
 
     @Test
+    void omitsAnElapsedNotBeforeFromADisplacement() {
+        north.startEvent("E1", 0);
+        north.deliverEvent(createSpec("E2", 1).setPriority(95));
+
+        north.applyRound(north.planRound("E2", RoaringBitmap.bitmapOf(0), new RoaringBitmap())
+                .setNotBeforeMillis(north.nowMillis));
+
+        DesiredState state = north.getDesiredState(0);
+        assertThat(state.eventId()).isEqualTo("E2");
+        assertThat(state.startByMillis()).isPositive();
+        assertThat(state.notBeforeMillis()).isZero();
+    }
+
+    @Test
     void curtailsNoDeviceAfterABreakInWhichItMissedItsDisplacement() {
         north.deliverEvent(
                 createSpec("E1", 1).setEndMillis(START_MILLIS + MINUTE_MILLIS).setRestoreWindowMillis(0));
