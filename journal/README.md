@@ -433,6 +433,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [`reduced_holdout` ignored the inner part of a divided stratum](bug-reduced-holdout-of-divided-stratum.md)
 - [`results diff` listed a change without a cause](bug-change-without-cause.md)
 - [`token list` failed permanently after a restore](bug-token-list-after-restore.md)
+- [Open seeds of the deterministic simulation](bug-open-seeds.md)
 
 What became of each untried suspicion is listed by area: [access](leads-of-access.md), [console](leads-of-console.md), [dispatch](leads-of-dispatch.md), [openadr](leads-of-openadr.md), [operations](leads-of-operations.md), [registry](leads-of-registry.md), [replication](leads-of-replication.md), [results](leads-of-results.md).
 A second reader has [reviewed the changed checks](review-of-changed-checks.md). The independent tests' [scripts and their results](independent-scripts.md) are listed too.
