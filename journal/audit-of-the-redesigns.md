@@ -54,7 +54,7 @@ None was fixed at 14164ea0. The causes come from reading the code.
 | A replay gets 422 instead of 404 | Repeat a refused regional exemption after a restore | 25 keys | Its fingerprint depends on the cell's identifier |
 | A device's command list lacks a release | A restore | 71 of 927 pairs of commands | Not traced |
 | Status 500 during the upgrade | An old center calls an upgraded region for results or corrections | 7 requests | It does not handle `UNIMPLEMENTED` |
-| A rest of 4 s instead of 30 s | Run 8: a higher priority curtailed a device for 0.2 s | 1 of 17 rests in that run | Not traced. These devices ignore `start_by`, which permits this |
+| A rest of 4 s instead of 30 s | Run 8: a higher priority curtailed a device for 0.2 s | 1 of 17 rests in that run | The offline device rebooted, which ended its first curtailment, and then received the displacement. It ignores `start_by` |
 
 Three reports were defects of the tests. `black-box/command_checks.py` reports the replay of a final 404 as an unknown event. `black-box/device.py` keeps curtailing after a release
 of another event, against the protocol. In run 6, a paused node exited on SIGHUP in the second in which the shell that had started it ended.
