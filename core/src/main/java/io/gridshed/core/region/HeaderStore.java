@@ -5,6 +5,7 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.TimePeriod;
+import java.time.Instant;
 
 /**
  * A cell's identity and its position in the log, in time and among the center's changes. The apply thread writes; any thread reads.
@@ -12,6 +13,9 @@ import io.gridshed.core.region.proto.TimePeriod;
  * <p>A cell has one identifier, under which its epochs and the center's sequence only rise. Only {@link #resetTime} lowers the logged time.
  */
 final class HeaderStore {
+    /** Counted from here, the time in seconds fits a result version until 2088. */
+    private static final Instant VERSION_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
+
     private volatile RegionHeader header = RegionHeader.newBuilder()
             .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
             .build();
@@ -109,6 +113,15 @@ final class HeaderStore {
                 gap.setEndMillis(timeMillis);
             }
         }
+        header = changed.build();
+    }
+
+    /** An empty cell cannot know its predecessor's last version. An event gets far fewer than one version per second. */
+    void skipResultVersions(String eventId, long timeMillis) {
+        RegionHeader.Builder changed = header.toBuilder();
+        changed.getEarlierResultsBuilder()
+                .setMinVersion(Math.toIntExact(Math.max(1, timeMillis / 1000 - VERSION_ORIGIN.getEpochSecond())))
+                .putListedPeriods(eventId, TimePeriod.getDefaultInstance());
         header = changed.build();
     }
 

@@ -15,15 +15,15 @@ record RestoredEvents(RegionData data, EntryContext context) {
     void restoreEvents(RestoreEvents change) {
         var lifecycle = new EventLifecycle(data, context);
         for (EventSpec spec : change.getOpenEventsList()) {
-            data.headerStore.recordPlannedPeriod(spec);
+            recordEvent(spec);
             lifecycle.deliverSpec(spec);
         }
         for (EventSpec spec : change.getClosedEventsList()) {
+            recordEvent(spec);
             if (data.events
                     .findEvent(spec.getEventId())
                     .filter(tracked -> tracked.event().getPhase() == EventPhase.EVENT_PHASE_FINISHED)
                     .isEmpty()) {
-                data.headerStore.recordPlannedPeriod(spec);
                 // Only the center's own cancel has a revision, or a restored center would cancel the event everywhere.
                 lifecycle.cancelEvent(
                         spec.getIsCancelled()
@@ -34,6 +34,13 @@ record RestoredEvents(RegionData data, EntryContext context) {
                                         .build(),
                         /* isLocal= */ !spec.getIsCancelled());
             }
+        }
+    }
+
+    private void recordEvent(EventSpec spec) {
+        data.headerStore.recordPlannedPeriod(spec);
+        if (!data.getHeader().getIsRestored()) {
+            data.headerStore.skipResultVersions(spec.getEventId(), context.timeMillis());
         }
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a rebuilt or restored cell knows of the commands and results that were lost with its predecessors. A restore from the
- * archive loses no published version, so only one by an earlier release leaves credited periods or a minimum version.
+ * archive loses no published version, so only one by an earlier release leaves credited periods.
  *
  * @param creditedPeriods the windows and ramps of the versions that the center lists and that the cell lacks
  */

@@ -15,6 +15,7 @@ import io.gridshed.core.center.proto.Rollback;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.ReleaseDevices;
@@ -47,6 +48,40 @@ class SiteLossTest {
 
         assertThat(findLostPeriod("E1").start()).isEqualTo(Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS));
         assertThat(findLostPeriod("E1").end()).isAfterOrEqualTo(Instant.ofEpochMilli(START_MILLIS + 2 * HOUR_MILLIS));
+    }
+
+    @Test
+    void namesTheLostPeriodOfAScheduledEventThatEndedBeforeTheRebuild() {
+        createEvent("E1", START_MILLIS + HOUR_MILLIS);
+        List<SnapshotPart> archived = center.getCell("north").captureSnapshot().toList();
+        center.nowMillis += 3 * HOUR_MILLIS;
+
+        CellIdentity restored = center.restoreCell("north", archived);
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        rebuildCell(restored);
+
+        assertThat(findLostPeriod("E1"))
+                .isEqualTo(new LostPeriod(
+                        Instant.ofEpochMilli(START_MILLIS + HOUR_MILLIS),
+                        Instant.ofEpochMilli(START_MILLIS + 2 * HOUR_MILLIS)));
+    }
+
+    @Test
+    void skipsResultVersionsOnlyInACellThatIsRebuiltEmpty() {
+        createEvent("E1", START_MILLIS);
+        rebuildCell(center.restoreCell(
+                "north", center.getCell("north").captureSnapshot().toList()));
+        assertThat(LostResults.findLostResults(center.getCell("north"), _ -> false)
+                        .getMinVersion("E1"))
+                .isOne();
+
+        center.rebuildCell("north");
+
+        assertThat(LostResults.findLostResults(center.getCell("north"), _ -> false)
+                        .getMinVersion("E1"))
+                .isGreaterThan(1_000_000);
     }
 
     @Test
