@@ -25,6 +25,7 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.proto.DecisionCopy;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.SnapshotPart;
@@ -219,9 +220,16 @@ final class TestCenter implements Closeable {
     }
 
     void awaitDecisionCopy() {
-        waitUntil()
-                .until(() ->
-                        region.replayCell(epochMillis.get()).captureSnapshot().anyMatch(SnapshotPart::hasDecisionCopy));
+        waitUntil().until(() -> {
+            for (SnapshotPart part :
+                    region.replayCell(epochMillis.get()).captureSnapshot().toList()) {
+                // The copy of a program's decision arrives before that of its event.
+                if (DecisionCopy.parseFrom(part.getDecisionCopy()).getDecision().getEventsCount() > 0) {
+                    return true;
+                }
+            }
+            return false;
+        });
     }
 
     void stopAfterDeliveries() throws IOException {
