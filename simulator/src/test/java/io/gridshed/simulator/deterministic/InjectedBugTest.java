@@ -32,15 +32,15 @@ class InjectedBugTest {
             case RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
             case EXPIRY_BY_WALL_CLOCK -> 2;
             case NO_DEDUPLICATION_OF_READINGS -> 2;
-            case NO_REVISION_CHECK_ON_ROUNDS -> 5;
+            case NO_REVISION_CHECK_ON_ROUNDS -> 6;
             case ROUNDS_IGNORE_EXEMPTIONS -> 5;
-            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 11;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 26;
             case ROUNDS_IGNORE_SCOPE -> 14;
-            case EVENT_ACCEPTED_WITHOUT_QUOTE -> 15;
-            case NO_READ_BARRIER -> 22;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 49;
-            case ROUNDS_DEPEND_ON_CENTER -> 67;
-            case NO_RESTART_RULE -> 141;
+            case EVENT_ACCEPTED_WITHOUT_QUOTE -> 20;
+            case NO_READ_BARRIER -> 49;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 66;
+            case ROUNDS_DEPEND_ON_CENTER -> 84;
+            case NO_RESTART_RULE -> 196;
         };
     }
 

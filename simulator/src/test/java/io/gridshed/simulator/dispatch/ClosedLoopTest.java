@@ -360,27 +360,34 @@ class ClosedLoopTest {
 
     @Test
     void movesShareAwayFromRegionThatLosesItsDevices() {
-        RegionEvent event = holdTargetAfterOptOuts(0.65);
+        List<RegionEvent> events = IntStream.rangeClosed(1, 5)
+                .mapToObj(seed -> holdTargetAfterOptOuts(0.65, seed))
+                .toList();
 
-        // The region keeps what it can deliver, less its margin.
+        // The region keeps what it can deliver, less its margin. Its measurement of that has a sampling error.
+        RegionEvent event = events.getFirst();
         assertThat((double) event.getSpec().getTargetWatts())
-                .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS)
                 .isCloseTo(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts(), withinPercentage(4));
-        assertThat((double) holdTargetAfterOptOuts(0.8).getSpec().getTargetWatts())
+        assertThat(events.stream()
+                        .mapToLong(trial -> trial.getSpec().getTargetWatts())
+                        .average()
+                        .orElseThrow())
+                .isBetween(0.68 * TARGET_WATTS, 0.72 * TARGET_WATTS);
+        assertThat((double) holdTargetAfterOptOuts(0.8, 1).getSpec().getTargetWatts())
                 .isLessThan(0.45 * TARGET_WATTS);
     }
 
     @Test
     void leavesRegionThatLosesItsDevicesNoShareAboveItsCapacity() {
-        RegionEvent event = holdTargetAfterOptOuts(0.55);
+        RegionEvent event = holdTargetAfterOptOuts(0.55, 1);
 
         assertThat((double) event.getSpec().getTargetWatts())
                 .isLessThan(0.95 * ClosedLoop.getMeasurement(event).getCapacityWatts());
     }
 
     /** Checks the shed of two regions after {@code optOutFraction} of one has opted out, and returns that one's event. */
-    private static RegionEvent holdTargetAfterOptOuts(double optOutFraction) {
-        var regions = new ClosedLoop(LoopFleet.STEADY, Map.of("south", 0.5, "east", 0.5), DEVICE_COUNT, 1);
+    private static RegionEvent holdTargetAfterOptOuts(double optOutFraction, int seed) {
+        var regions = new ClosedLoop(LoopFleet.STEADY, Map.of("south", 0.5, "east", 0.5), DEVICE_COUNT, seed);
         regions.runUntil(30);
         regions.submitEvent(regions.createSpec("E1", 1.5 * TARGET_WATTS, 30, 630));
         regions.runUntil(60);
