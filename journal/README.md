@@ -163,7 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A change of method after retention destroyed an event's baselines](bug-method-change-after-retention.md)
 - [A change of type kept the old type's limits](bug-type-change-keeps-limits.md)
 - [A changed season start erased counts, or reset none](bug-season-start-and-counts.md)
-- [A command that arrives late can break a rest or a season's count (open)](bug-late-command-exceeds-limit.md)
+- [A command that arrives late can break a rest or a season's count](bug-late-command-exceeds-limit.md)
 - [A copy of a sync diverted a device's pushes](bug-copied-sync-diverts-pushes.md)
 - [A correction had no effect after its device had moved back](bug-correction-after-move-back.md)
 - [A correction in a moved device's new region left the paid value unchanged](bug-correction-misses-former-region.md)
@@ -314,7 +314,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [An import moved an event's payment to another home](bug-import-moves-payment.md)
 - [An import reported a conflicting row as counted](bug-import-counts-conflicting-row.md)
 - [An import waited an hour for a node that had stopped](bug-import-hangs-on-silent-node.md)
-- [An imported row of several intervals is split wrongly, or refused, near a move (open)](bug-split-row-near-a-move.md)
+- [An imported row of several intervals is split wrongly, or refused, near a move](bug-split-row-near-a-move.md)
 - [An offline device's rest began before its curtailment had ended](bug-rest-counts-from-missed-release.md)
 - [An offline device's shed was paid to nobody after another event took it over](bug-displaced-offline-device-unpaid.md)
 - [An old waiver cancelled another region's charge](bug-stale-waiver-cancels-charge.md)
@@ -338,7 +338,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [False statements about exemptions, homes and results](bug-console-false-records.md)
 - [Homes under `Account` and a life-support code under `LSE` were ignored](bug-home-column-under-another-name.md)
 - [Imports and corrections missed the region that an offline device obeyed](bug-files-miss-forwarded-readings.md)
-- [Imports do not bind their idempotency key (open)](bug-import-ignores-idempotency-key.md)
+- [Imports do not bind their idempotency key](bug-import-ignores-idempotency-key.md)
 - [Interrupted snapshot transfers left partial copies](bug-partial-snapshot-copies.md)
 - [Keys, lost input and labels in the console](bug-console-keys-and-lost-input.md)
 - [Large OpenADR events delayed a cancel](bug-openadr-documents-delay-cancel.md)
@@ -363,7 +363,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [Other spellings of a home dropped its exemption](bug-second-spelling-of-home.md)
 - [Periodic uploads were taken for an outage, and a backlog in parts was not](bug-uploads-without-status.md)
 - [Permitted requests exhaust a center node's heap](bug-requests-exhaust-heap.md)
-- [Rare sequences of removals, moves and restores leave a reading unused (open)](bug-rare-seeds-on-ownership.md)
+- [Rare sequences of removals, moves and restores leave a reading unused](bug-rare-seeds-on-ownership.md)
 - [Read barriers over 200 ms stopped all curtailments](bug-slow-barriers-stop-curtailments.md)
 - [Rebalancing drained a region's share](bug-rebalancing-drains-region.md)
 - [Replacements took the shed to 135-142% of its target](bug-replacements-overshoot.md)
