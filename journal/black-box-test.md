@@ -6,7 +6,7 @@ a load generator and a checker in Python, written from the documents alone.
 
 Taking it in changed its layout and added types. It also became stricter in three ways:
 
-- It allowed curtailments for 12.3 s after an import into an exempt home, which was [a bug](bug-import-into-exempt-home.md).
+- It allowed curtailments for 12.3 s after an import into an exempt home, which was [a bug](bugs/import-into-exempt-home.md).
 - An exception in a device or an operator thread was only printed, and a run could pass with part of its load missing. It now fails the run.
 - A history that ends before the final reads passed with most checks untested. It is now refused.
 

@@ -1,6 +1,6 @@
 # What the correctness fixes after 0.2.0 cost
 
-The 73 commits from 0.2.0 (f594c82f) to 0390a0b4 include [a read barrier before each batch of uploads](bug-lagging-node-stores-readings.md).
+The 73 commits from 0.2.0 (f594c82f) to 0390a0b4 include [a read barrier before each batch of uploads](bugs/lagging-node-stores-readings.md).
 **A returning device's backlog is durable about 0.18 s (8%) later at p95, in every run.** Median reach times and total server CPU did not rise.
 All six history checks had **0 violations**.
 

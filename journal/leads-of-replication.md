@@ -10,7 +10,7 @@ These come from reading Gridshed and Apache Ratis 3.3.1, and from earlier fault 
 | 2821: a race fails an assertion, and a sender restarts | The race was not reproduced, and Ratis restarts the sender itself. Its lasting effect is **fixed**: the follower lost its caught-up mark. See the first lead below |
 | 2761: an election locks the wrong object | Not reproduced. Two writes of the term could overlap for as long as an fsync takes. A candidate now refuses a higher term while it writes its own (`GuardTest.refusesAHigherTermWhileACandidateWritesItsOwn`). By reading, a window of microseconds remains, and costs an election |
 | 2646: a leader steps down late after a higher term | **Refuted by reading** as more than a delay of one queued event. A follower with a higher term acknowledges nothing, barriers do not trust leadership, and proposals are repeated in the next term |
-| 2311: leadership goes to a follower that is behind in applying | **Reproduced and [fixed](bug-new-leader-behind-in-applying.md)** |
+| 2311: leadership goes to a follower that is behind in applying | **Reproduced and [fixed](bugs/new-leader-behind-in-applying.md)** |
 | 2644, 2645 | Fixed earlier: `FollowerAppendTest.decidesNoVoteDuringAnAppend`, and `LocalReplica.checkTermIsStored` |
 
 ## Other leads
@@ -19,10 +19,10 @@ These come from reading Gridshed and Apache Ratis 3.3.1, and from earlier fault 
 |---|---|
 | A non-voter that was added in this term and is down makes every later membership change fail | **Reproduced and fixed.** Ratis never marks it as caught up; the leader now marks every member, by reflection. `MembershipTest.addsANodeWhileANewNonVoterIsDown` |
 | `set-members` with another address under the same identifier succeeds and changes nothing | True by reading, and **fixed**: the request is refused, and names `add-node --replace`. `SoleVoterReplacementTest` |
-| A leader that accepts no connection stays leader | **Reproduced and [fixed](bug-no-election-on-slow-disks.md)** |
-| A handover to a voter that lags blocks proposals | **[Fixed](bug-no-election-on-slow-disks.md)** in the rule; not reproduced on real logs |
+| A leader that accepts no connection stays leader | **Reproduced and [fixed](bugs/no-election-on-slow-disks.md)** |
+| A handover to a voter that lags blocks proposals | **[Fixed](bugs/no-election-on-slow-disks.md)** in the rule; not reproduced on real logs |
 | A full write queue holds the log's lock, so a stalled leader never hands over | **Not reproduced.** With the leader's writer blocked and 6,000 proposals of 20 kB, it handed over, and an entry committed after 6.6 s |
-| A leader that reads a corrupt segment logs nothing | [Fixed](bug-one-flipped-bit.md) earlier |
+| A leader that reads a corrupt segment logs nothing | [Fixed](bugs/one-flipped-bit.md) earlier |
 | Transfer records exceed an entry; a page of audit records exceeds a response | Fixed earlier: `LargeDeliveryTest` |
 | Interrupted transfers leave partial copies | Fixed earlier: `SnapshotStore.deletePartialTransfers` |
 | An installation drops a queued purge, and the next start finds a gap | **Fixed** with defect 2902, whatever left the segment |
@@ -32,11 +32,11 @@ These come from reading Gridshed and Apache Ratis 3.3.1, and from earlier fault 
 | A voter that restarts in only one half of a joint membership does not vote | **Refuted by reading:** Ratis starts it uninitialized, and `InitializingVoter` votes for it |
 | A delayed append removes later memberships from memory | Fixed earlier: `FollowerLog.acknowledgeRetransmission` |
 | The restart rule checks no quorum if the newest reply has no voters | **Refuted by reading:** a log begins with a membership, and a snapshot carries one, so only a replica without entries has none |
-| A voter on an old disk replays through a later period with one voter (3, then 1, then 3) | **Reproduced and [fixed](bug-replay-of-sole-voter-period.md)** |
+| A voter on an old disk replays through a later period with one voter (3, then 1, then 3) | **Reproduced and [fixed](bugs/replay-of-sole-voter-period.md)** |
 | A former sole voter has a `cluster.yaml` as old as its disk | Outside the [fault assumption](../docs/replication.md#fault-assumption): its files are those of a sole voter, and name nobody to ask |
 | Each center node lacks the route to another region, so one region gets no delivery | **A known issue.** Only the leader delivers (`ReconciliationTest.deliversACancelFromAFollowerWhileTheLeaderLacksTheRoute`). It takes a fault on every center node, and the region's own API still takes cancels. Deliveries by every node would triple the entries of each event, and the outbox needs one sender |
 | The deterministic simulation has no handovers | True, and no bug of the product. It has its own Raft, whose leaders change by crashes and partitions; `ImpairedLeaderTest` and `LeaderHandoverTest` run real logs |
-| With an fsync of 3.5 s on all voters, every node reports that it is not ready, although the site serves | **Refuted.** Under two writes a second, such a cell [refused every read](bug-slow-cell-confirms-nothing.md), so the report is right |
+| With an fsync of 3.5 s on all voters, every node reports that it is not ready, although the site serves | **Refuted.** Under two writes a second, such a cell [refused every read](bugs/slow-cell-confirms-nothing.md), so the report is right |
 
 ## Three voters, one down and another restarting
 

@@ -62,13 +62,13 @@ An old outbox needs no conversion. A receiver refuses a chunk that it does not o
 
 | Finding | Outcome |
 |---|---|
-| 12 of the first 20 histories paid differently when forwarded readings waited in the sender's store: 320 Wh against 0 in one row. They had become the moved device's baseline. | A row now excludes the unowned intervals of its baseline days. A separate key range needs a sparse store, and dropping that path would [lose readings](bug-full-outbox-drops-readings.md). |
+| 12 of the first 20 histories paid differently when forwarded readings waited in the sender's store: 320 Wh against 0 in one row. They had become the moved device's baseline. | A row now excludes the unowned intervals of its baseline days. A separate key range needs a sparse store, and dropping that path would [lose readings](bugs/full-outbox-drops-readings.md). |
 | Of 200 histories, one left an interval unpaid | The test's device applied one event's ramp to another's curtailment, against the protocol. The test was corrected. |
 | Simulation seed 55 left an interval without an owner | A restored center sent a second adoption, whose list the owner ignored. It now takes the list. |
 | Simulation seed 92 never emptied an outbox | A restored center ended a period without telling its cell. We had written that call and not made it. |
 
 An end that ignores the lease fails 2 of the 10 default histories. Selection before the period's start fails 6 of them.
-`fault-tests/random_credit.py` passed with seed 7006, which had [failed on a moved device's ramp](bug-ramp-of-move-unreported.md): 713 curtailed intervals, 57 of them of moved devices. A seed does not fix its timing.
+`fault-tests/random_credit.py` passed with seed 7006, which had [failed on a moved device's ramp](bugs/ramp-of-move-unreported.md): 713 curtailed intervals, 57 of them of moved devices. A seed does not fix its timing.
 
 ## Replaced checks
 

@@ -7,8 +7,8 @@ Its author wrote none of those changes.
 
 | Change in `guarantees.md` | Verdict |
 |---|---|
-| P4: contact can take minutes on a lossy link | No fix is possible for arbitrary loss, and 0.2.0 listed the limit in its README. But the text said "most packets", and [the measurement](bug-no-cancel-on-lossy-link.md) had 25%. It now gives the measured link and time. |
-| P4: the acknowledgement can wait 2.1 s | A cost of [a fix](bug-slow-barriers-stop-curtailments.md). The same cost was missing from P6, and is now there. |
+| P4: contact can take minutes on a lossy link | No fix is possible for arbitrary loss, and 0.2.0 listed the limit in its README. But the text said "most packets", and [the measurement](bugs/no-cancel-on-lossy-link.md) had 25%. It now gives the measured link and time. |
+| P4: the acknowledgement can wait 2.1 s | A cost of [a fix](bugs/slow-barriers-stop-curtailments.md). The same cost was missing from P6, and is now there. |
 | P5: exemptions outlast an unconfirmed time | Stronger. It only prolongs a protection. |
 | P6: as long as a site that has the restriction survives | Not weaker in effect. `backup.md` and "After a lost site" said so before, and no copy is left to recover. The promise now also covers imports into an exempt home. |
 | P7: `evidence_retention_days` | Not weaker. The setting existed, and is off by default. |
@@ -20,7 +20,7 @@ Its author wrote none of those changes.
 | Class | Verdict |
 |---|---|
 | `FinalStateRecorder` | **Weakened, and restored.** The owner check trusted the product's marker for a former region. It now ignores the marker if the device's own reading has a status and no curtailed second. With a region that marks every reading within a lease, seed 2 fails. |
-| `FinalStateRecorder` in af47cecc | It also accepts the new region for the interval of a move, if that region selected the device within it. That is the [changed rule](bug-interval-of-move-unpaid.md), computed anew from the rounds. It does not check that the former region has ceded the interval; `ResultModel` checks that a curtailed interval counts exactly once. |
+| `FinalStateRecorder` in af47cecc | It also accepts the new region for the interval of a move, if that region selected the device within it. That is the [changed rule](bugs/interval-of-move-unpaid.md), computed anew from the rounds. It does not check that the former region has ceded the interval; `ResultModel` checks that a curtailed interval counts exactly once. |
 | `EventModel` | Stricter. The lost periods are gone, a cancel excuses only an earlier end, and a cancel at the center covers replacements. |
 | `ExemptionModel` | Stricter for all earlier requests. For the new medical lists it checks that coverage is present, but not that a removal ends it, because a list's imports can create several exemptions. |
 | `ReadingModel` | Stricter. Only readings that were acknowledged up to 40 s after a rebuild may be lost; that is the longest delay of a link. |
@@ -35,7 +35,7 @@ Its author wrote none of those changes.
 
 | Test | Verdict |
 |---|---|
-| `ControlGroupTest` | **Weakened, and it hid [a bug](bug-sum-shrinks-missing-error.md).** The limit on a sum of regions is exact again. |
+| `ControlGroupTest` | **Weakened, and it hid [a bug](bugs/sum-shrinks-missing-error.md).** The limit on a sum of regions is exact again. |
 | `FieldControlTest` | **Four inputs had been dropped,** and run again; see below. |
 | `FreshnessTest` | Sound. It commits the long window itself, and `ControlLogTest` shows that late barriers cause that entry. An exemption's wait was untested: `ControlLogTest.acknowledgesExemptionOnlyAfterLongSendWindow`. |
 | `CommitAnnouncementTest` | As strict. Only a leader with followers has senders to wake. |
@@ -46,7 +46,7 @@ Its author wrote none of those changes.
 | `SoleVoterReplacementTest` | It ignored every halt of both nodes. It now asserts that the successor asks for none. |
 | `RecoveryRecordsTest` | As strict. A replacement gives the uneven shares that a removed field gave. |
 
-With their original assertions, the four inputs of `FieldControlTest` show these costs of [the fix for dead meters](bug-dead-meters-without-history.md). None is a wrong answer.
+With their original assertions, the four inputs of `FieldControlTest` show these costs of [the fix for dead meters](bugs/dead-meters-without-history.md). None is a wrong answer.
 
 | Input, without history | Now |
 |---|---|
@@ -72,7 +72,7 @@ Another reader, who wrote none of them, checked these. Verdicts are by reading, 
 | `ProgramUsagePropertyTest` | The first property keeps its seed, draws and checks. The second only adds. It checks no charges, and the two cases that it omits are expected failures of `OfflineUsageTest`. |
 | `CatchUpTest` | The test of an unknown device is as strict for the changed answer. `deniesNoDeviceDuringARebuild` also passed without any answer, and now requires 5.03. Both fail if the node answers 4.04. |
 
-The same reader then [changed `ReadingModel` and `FinalStateRecorder`](bug-simulation-rejects-legal-readings.md). Those two changes have had no second reader.
+The same reader then [changed `ReadingModel` and `FinalStateRecorder`](bugs/simulation-rejects-legal-readings.md). Those two changes have had no second reader.
 
 ## Injected bugs on real processes
 
@@ -81,7 +81,7 @@ We compiled the same bugs into f594c82f and into 3f2db61b, and ran one scenario 
 | Bug | Violations by the check of f594c82f | Now |
 |---|---:|---:|
 | A curtailed agent ignores every release | P4 0, P6 0 | P4 20, P6 7 |
-| After an amend, expiries are 20 s late | P5 0 | P5 107, after [a fix of the runner](bug-history-lacks-requested-end.md); 0 before it |
+| After an amend, expiries are 20 s late | P5 0 | P5 107, after [a fix of the runner](bugs/history-lacks-requested-end.md); 0 before it |
 | Controls exclude their first three intervals | P7 50, all in treated rows that lost their baseline | P7 1,166, with the controls' rows |
 | A region's first version is 1,000,001 | P8 0 | P8 2 |
 | Rounds ignore the substation | Scope 0 | Scope 67 |

@@ -64,4 +64,4 @@ last two seeds take another course with it and prove nothing.
 
 Seeds 200,001 to 201,000 at 303739ad had one failure, seed 200459. North acknowledged three readings that a device had made after its removal, and stored them.
 The device was later enrolled in south, which owns it from the removal on, so the readings are now at a region that does not own them. None is lost or
-stored twice, but south's baselines cannot read them. The cause was [a lagging node](bug-lagging-node-stores-readings.md).
+stored twice, but south's baselines cannot read them. The cause was [a lagging node](bugs/lagging-node-stores-readings.md).

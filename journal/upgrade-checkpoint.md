@@ -3,7 +3,7 @@
 ## Problem
 
 Every change of a state machine's behavior needed a version gate, since an old entry must replay to the commands that it produced before. There were 73, and one that was missing had
-[made replicas diverge](bug-upgrade-diverges-replicas.md). The redesigns of moves, credit and steps would each have kept their predecessor behind further gates.
+[made replicas diverge](bugs/upgrade-diverges-replicas.md). The redesigns of moves, credit and steps would each have kept their predecessor behind further gates.
 No released commit takes a snapshot at shutdown, so each replica arrives with a snapshot of another index, and a tail that may not be committed.
 
 ## Invariant
@@ -25,7 +25,7 @@ The conversion is a list of steps over the snapshot's messages, and unchanged fi
 
 ## What failed
 
-- The first version proposed the checkpoint as soon as one node had converted its state. One upgraded node then stops its whole site, which is [an earlier bug](bug-crash-during-upgrade-stops-site.md)
+- The first version proposed the checkpoint as soon as one node had converted its state. One upgraded node then stops its whole site, which is [an earlier bug](bugs/crash-during-upgrade-stops-site.md)
   made certain. The rule of the majority fixes both.
 - The readings log seemed to need no checkpoint, since nothing is converted. But a waiting node could lead it, and stop the old nodes with its first entry. Its checkpoint also has to follow the
   control log's, or a failed migration would leave a readings log that the old release refuses.

@@ -1,17 +1,0 @@
-# An OpenADR secret of 0.1.0 is a `dispatcher` (not fixable)
-
-**Found by** a review of the [roles](least-privilege.md). The manual of 0.1.0 made the grid operator's secret with `token create iso --role dispatcher`, so it opens the operator API.
-
-**Why the token cannot be recognized.** That command also makes a person's token. The claims of both are an identifier, a name, a role and an expiry, and the name is free text.
-The token endpoint of 0.1.0 recorded nothing. Two clusters, one with a person `iso` and one with a grid operator `iso`, can have the same log.
-
-| Other evidence | Why it does not decide |
-|---|---|
-| The principal has written an OpenADR object | A person who ran the manual's example with their own token has too. |
-| The token is exchanged at `/auth/token` after the upgrade | The same. A cut-off region would not learn of it either. |
-| The token is used for OpenADR only | 0.1.0 promised that it is valid on the operator API too, so a grid operator's program may use both. |
-
-A wrong guess takes the cancel away from a dispatcher in an emergency. What can be recognized is confined: each access token has an OpenADR role.
-The remedy is to issue a secret with `--role openadr` and revoke the old one.
-
-**Test.** None can show it, since no input tells the two tokens apart.

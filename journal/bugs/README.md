@@ -1,0 +1,298 @@
+# Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and cost, and its test.
+
+- ["No event running" while devices were curtailed](no-event-running-during-regional-ramp.md)
+- [A backup lacked readings that were forwarded while it ran](backup-omits-forwarded-readings.md)
+- [A burst of TLS handshakes starved a cancel's connection](handshake-burst-starves-cancel.md)
+- [A busy region caused a final refusal](busy-region-refused-as-cut-off.md)
+- [A cancel of a finished event changed a later event's result](late-cancel-revises-finished-event.md)
+- [A cancel with a ramp dropped a pending amend](ramp-cancel-drops-amend.md)
+- [A cancel's hard end came from one center node's clock](hard-end-from-center-clock.md)
+- [A cancel's ramp or a move restarted the duration limit](duration-limit-restarts.md)
+- [A cancelled event ran again after the loss of the center and a region](cancelled-event-after-double-loss.md)
+- [A cell that started with clocks ahead ended timed exemptions](unconfirmed-time-ends-exemptions.md)
+- [A cell that was being rebuilt stored a moved device's earlier readings as its own](rebuilding-cell-stores-moved-readings.md)
+- [A cell that was known to run on old disks kept curtailing](rolled-back-cell-keeps-curtailing.md)
+- [A cell whose disks are all slow confirms no cancel (open)](slow-cell-keeps-cancel-pending.md)
+- [A cell with slow disks confirmed no cancel](slow-cell-confirms-nothing.md)
+- [A center node with a fast clock acknowledged `cancel-all` and cancelled nothing](cancel-all-on-fast-center-clock.md)
+- [A center node with a fast clock acknowledged an amendment without effect](openadr-unchecked-clock.md)
+- [A change of method after retention destroyed an event's baselines](method-change-after-retention.md)
+- [A change of type kept the old type's limits](type-change-keeps-limits.md)
+- [A changed season start erased counts, or reset none](season-start-and-counts.md)
+- [A command that arrives late can break a rest or a season's count](late-command-exceeds-limit.md)
+- [A copy of a sync diverted a device's pushes](copied-sync-diverts-pushes.md)
+- [A correction had no effect after its device had moved back](correction-after-move-back.md)
+- [A correction in a moved device's new region left the paid value unchanged](correction-misses-former-region.md)
+- [A correction was reported as refused, and applied](correction-refused-but-applied.md)
+- [A crash between two steps of the upgrade stopped a site's other nodes](crash-during-upgrade-stops-site.md)
+- [A cut export looks complete](truncated-export-looks-complete.md)
+- [A delayed report outranked one that was taken under a later command](delayed-report-outranks-newer-state.md)
+- [A device that had returned was shown as curtailed in a ramp](confirmation-without-measurement.md)
+- [A device that left an exempt home under 0.1.0 lost its exemption at a rebuild](former-home-member-after-upgrade.md)
+- [A device that missed a cancel was underpaid in the next event](missed-cancel-lowers-adjustment.md)
+- [A device that was enrolled elsewhere during its removal was never redirected](reenrollment-during-removal.md)
+- [A device that was moved twice lost its region to a stale redirect](stale-redirect-after-second-move.md)
+- [A device that was offline during its move stayed charged](offline-move-stays-charged.md)
+- [A failed write of the term was neither logged nor fatal](failed-term-write.md)
+- [A far-future end refused a medical list](far-future-exemption-end.md)
+- [A feeder's event curtailed other feeders](openadr-hidden-target-widens-scope.md)
+- [A follower voted during an append, and still acknowledged it](vote-during-append.md)
+- [A former region counted the readings of a moved device that had returned to normal](former-region-counts-returned-device.md)
+- [A former region kept a device's old meter range](former-region-meter-range.md)
+- [A former sole voter elected itself on an empty or old disk](former-sole-voter-elects-itself.md)
+- [A header with a digit passed for the first row under a title](header-taken-for-data.md)
+- [A higher priority got no device on a fully used feeder](fully-used-feeder.md)
+- [A key that was rotated after a restore was refused as wrong during a move](rotated-key-refused-after-restore.md)
+- [A lagging node accepted a revoked key](revoked-key-on-lagging-node.md)
+- [A lagging node stored readings of moved devices and revoked keys](lagging-node-stores-readings.md)
+- [A large `--device-file` was half applied](device-file-half-applied.md)
+- [A late amend revived an event after its hard end](late-amend-revives-event.md)
+- [A late postponement settled the whole pause](late-postponement-settles-pause.md)
+- [A leader took no snapshot while a follower was down](down-follower-blocks-snapshots.md)
+- [A leader with a wrong state stopped every correct replica](wrong-leader-stops-its-cell.md)
+- [A leader without a valid clock or observations kept the leadership](leader-without-clock.md)
+- [A listed event was cancelled for good after a 404](openadr-listed-event-cancelled.md)
+- [A long cancel ramp ended with the leases](cancel-ramp-cut-by-lease.md)
+- [A long forwarding backlog discarded the whole backup](backup-discarded-after-forwarding.md)
+- [A medical list failed at a region's URL](medical-list-at-region-url.md)
+- [A medical list was added twice after a restore of the center](medical-list-duplicated-after-restore.md)
+- [A medical list's end with dots was always read with the day first](dotted-end-read-day-first.md)
+- [A medical mark in the value of an ordinary column was ignored](medical-mark-in-value.md)
+- [A moved device gives up its region's nodes](moved-device-gives-up-its-nodes.md)
+- [A moved device's events could not be counted again](moved-device-season-recount.md)
+- [A new leader that was behind in applying stopped its site](new-leader-behind-in-applying.md)
+- [A new priority cut the shed under a program's rest](openadr-replacement-starts-rest.md)
+- [A node that was interrupted while it caught up never finished, or exited](interrupted-catch-up.md)
+- [A non-voter that crashed during its first catch-up exited later](non-voter-stands-for-election.md)
+- [A paused node committed an import a second time](paused-node-repeats-import.md)
+- [A paused node took a file that its client had given up](paused-node-takes-abandoned-file.md)
+- [A polled event with a reused identifier was dropped silently](openadr-reused-identifier.md)
+- [A polled server's cancel was not followed](openadr-polled-cancel-missed.md)
+- [A postponement used up the duration limit](postponement-uses-duration-limit.md)
+- [A proof's release time, a refused result request, and raw messages](misleading-proof-audit-and-messages.md)
+- [A quoted separator in a CSV header shifted the columns](quoted-csv-header.md)
+- [A raised duration limit made a new leader replace devices early](raised-limit-rotates-early.md)
+- [A readings file with two energy columns lost rows](second-energy-column-ignored.md)
+- [A rebuilt cell did not know when it had owned a device](rebuilt-cell-forgets-moves.md)
+- [A rebuilt cell redirected a curtailed device without releasing it](rebuilt-cell-redirects-before-release.md)
+- [A refused snapshot chunk restored a deposed leader's membership](membership-from-refused-chunk.md)
+- [A region whose homes were offline kept its share, without a shortfall](offline-region-keeps-share.md)
+- [A region's `cancel-all` between two runs did not stop the later ones](openadr-regional-cancel-all-between-runs.md)
+- [A region's list of exemptions filled its heap](exemption-list-fills-heap.md)
+- [A region's refusal was not final for its key](regional-refusal-not-final.md)
+- [A regional cancel of a replaced event answered 422, although it took effect](regional-cancel-of-replaced-event.md)
+- [A removed device came back under a retired device secret](reenrolled-device-keeps-old-secret.md)
+- [A removed node's certificate was accepted until it expired](removed-node-keeps-access.md)
+- [A replacement during a partition shed 150% of the target](openadr-replacement-doubles-share.md)
+- [A replacement restarted `open_ended_duration`](openadr-open-ended-bound-restarts.md)
+- [A replayed change of method undid a later one](method-change-replay.md)
+- [A report was posted again while the server was still storing it](openadr-report-posted-twice.md)
+- [A request could give a number for a named value](number-accepted-for-name.md)
+- [A restore erased the shed of a device that had left and returned](restore-erases-earlier-stay.md)
+- [A restore hid the lost shed of an amended event](lost-period-ignores-amend.md)
+- [A restore of the center applied a pending event change in part, or not at all](restore-misapplies-pending-event-change.md)
+- [A restore of the center dropped a pending cancel, and then acknowledged it](restore-drops-cancel-behind-regional-cancel.md)
+- [A restore of the center dropped a revocation that a cell already had](restore-drops-early-revocation.md)
+- [A restore of the center forgot refusals, tokens and OpenADR events](restore-forgets-refusals.md)
+- [A restore of the center reverted the amends of past events](restore-reverts-past-events.md)
+- [A restore of the center took back an amend that a lost cell had applied](restore-reverts-amend-of-lost-cell.md)
+- [A restore of the center with a region restarted an event that the region had cancelled](joint-restore-restarts-cancelled-event.md)
+- [A restored center changed an acknowledged target](restored-center-changes-target.md)
+- [A restored center left a period in which no region owned a device's readings](period-without-owner-after-restore.md)
+- [A restored center listed an exemption that its region lacked](restored-center-lists-removed-exemption.md)
+- [A restored center took an event from a region that had ignored its amend](restore-takes-ignored-revision.md)
+- [A restored log could be merged with the lost one](restored-log-copied-over-old.md)
+- [A restored or empty cell accepts revoked tokens](restored-cell-accepts-revoked-tokens.md)
+- [A restored or rebuilt region forgot that it had ceded the interval of a move](restored-source-forgets-cession.md)
+- [A result request waited minutes for a failed region, and then reported success](result-request-hides-failed-region.md)
+- [A reused idempotency key ran another result request, import or correction](reused-key-of-result-requests.md)
+- [A revoked or expired token finishes a request that it had begun](revoked-token-finishes-open-request.md)
+- [A revoked token acts through a node that missed the revocation](revoked-token-on-lagging-node.md)
+- [A rotation after a restore issued a revoked key](rotation-reissues-revoked-key.md)
+- [A scheduled event stopped a running event's shed](scheduled-event-stops-running-shed.md)
+- [A second event on one day took its adjustment from the first one's curtailment](adjustment-from-curtailed-intervals.md)
+- [A second restore of the center dropped undelivered exemptions](second-restore-drops-exemptions.md)
+- [A site's only voter could not be replaced](sole-voter-cannot-be-replaced.md)
+- [A slow disk on the leader alone stopped its site](slow-leader-disk.md)
+- [A small event took a new device every 20 seconds](small-event-cycles-devices.md)
+- [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
+- [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
+- [A statement books no correction once the rows of a settled version are lost (open)](settled-rows-lost.md)
+- [A statement omitted an event of its period](statement-omits-event.md)
+- [A sum of regions lost most of the error of their missing readings](sum-shrinks-missing-error.md)
+- [A suspension stopped the send window and region time](suspension-stops-send-window.md)
+- [A time reset lost a regional exemption](time-reset-loses-exemption.md)
+- [A title was taken for the header of a medical list](title-taken-for-header.md)
+- [A truncated device file cleared a home](truncated-device-file.md)
+- [A valid key gets the refusal that the protocol calls certain](valid-key-refused-as-certain.md)
+- [A very large decrease settles slowly (open)](large-decrease-settles-slowly.md)
+- [A viewer learns who is exempt](viewer-learns-who-is-exempt.md)
+- [A viewer's searches delay a cancel](searches-delay-cancel.md)
+- [A voter elected itself while it caught up through a period with one voter](replay-of-sole-voter-period.md)
+- [A wrong clock began the next season for good](unconfirmed-time-starts-season.md)
+- [After a healed partition, two followers could not elect a leader](no-election-after-healed-partition.md)
+- [After a large decrease, rounds curtailed more homes](large-decrease-curtails-again.md)
+- [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
+- [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
+- [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
+- [An OpenADR secret of 0.1.0 is a `dispatcher` (not fixable)](openadr-secret-of-first-release.md)
+- [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
+- [An amend made an emergency miss its handover](handover-missed-after-amend.md)
+- [An amend that repeated the start needed a confirmation](amend-repeats-start.md)
+- [An amendment of the present step to zero returned all load at once](openadr-zero-skips-restore-window.md)
+- [An earlier end that had already passed was not pushed](late-earlier-end-not-pushed.md)
+- [An earlier removal in a region erased a pending medical list](pending-medical-list-erased.md)
+- [An earlier removal in a region erased an acknowledged medical list](medical-list-erased-by-earlier-removal.md)
+- [An election during a replacement gave two leaders](election-during-membership-change.md)
+- [An emergency at the end of an event could not use that event's devices](handover-at-end-under-rest.md)
+- [An emergency was scheduled by an unchecked clock](event-dated-by-unchecked-clock.md)
+- [An empty `start` curtailed at once](empty-string-in-request.md)
+- [An empty cell acknowledged `cancel-all`](empty-cell-acknowledges-cancel.md)
+- [An empty row in the hour that spring skips refused the file](empty-row-in-skipped-hour.md)
+- [An equal energy was flagged as a conflict](equal-energy-flagged-as-conflict.md)
+- [An event for a cut-off region's feeder was accepted](feeder-of-cut-off-region.md)
+- [An event identifier that was used again after a restore blocked every later statement](reused-event-identifier-blocks-statements.md)
+- [An event in a long imported row lost shed without a flag](split-row-without-flag.md)
+- [An event longer than a day was a part of its own baseline](long-event-in-own-baseline.md)
+- [An event that a restore had lost stayed "no result yet"](lost-event-has-no-result-yet.md)
+- [An event that an operator had cancelled was shown as in effect](openadr-operator-cancel-shown-in-effect.md)
+- [An event that ended before the duration limit lost its shed to the rotation](rotation-within-duration-limit.md)
+- [An event was listed as finished while offline devices were curtailed](finished-event-still-curtails.md)
+- [An event was refused over a field that has no effect](openadr-unused-field.md)
+- [An event's status omitted the leases of a lost cell](release-count-omits-lost-leases.md)
+- [An exemption missed a second enrolled spelling of its home](exemption-misses-enrolled-spelling.md)
+- [An exemption waited behind earlier imports and opt-outs](exemption-waits-behind-backlog.md)
+- [An export to a full disk exited with 0](export-to-full-disk.md)
+- [An extension that a partition delayed past the end was acknowledged and dropped](openadr-lost-extension.md)
+- [An import after a restore was credited by both regions of a moved device](import-after-restore-paid-twice.md)
+- [An import counted a row that lost to a concurrent upload](import-races-with-upload.md)
+- [An import into an exempt home was acknowledged too early](import-into-exempt-home.md)
+- [An import moved an event's payment to another home](import-moves-payment.md)
+- [An import reported a conflicting row as counted](import-counts-conflicting-row.md)
+- [An import waited an hour for a node that had stopped](import-hangs-on-silent-node.md)
+- [An imported row of several intervals is split wrongly, or refused, near a move](split-row-near-a-move.md)
+- [An offline device's rest began before its curtailment had ended](rest-counts-from-missed-release.md)
+- [An offline device's shed was paid to nobody after another event took it over](displaced-offline-device-unpaid.md)
+- [An old waiver cancelled another region's charge](stale-waiver-cancels-charge.md)
+- [An operator's amend outlasted the next step](openadr-operator-amend-outlasts-step.md)
+- [An operator's cancel did not end an OpenADR event](openadr-operator-cancel-not-final.md)
+- [An opt-out without a counter is ignored](opt-out-without-counter-ignored.md)
+- [An unanswered dispatch blocked the next operator of a tab](next-operator-cannot-dispatch.md)
+- [An unchanged import waited for a recovery record](import-waits-for-recovery-record.md)
+- [Another event's ramp prolongs a cancelled curtailment](ramp-prolongs-cancelled-curtailment.md)
+- [Batteries were sent an undocumented power](undocumented-battery-power.md)
+- [Biased totals, and intervals that missed the truth](biased-totals.md)
+- [Credentials named the destination of a pending move](credentials-name-pending-destination.md)
+- [Dead meters without history nearly doubled the shed](dead-meters-without-history.md)
+- [Devices held a cancelled event for over 60 s after every node had restarted](slow-cancel-after-restart.md)
+- [Devices that a postponed event had begun to curtail stayed controls of another](postponed-event-spoils-controls.md)
+- [Devices that never began were charged an event and a rest](unstarted-devices-are-charged.md)
+- [Devices with an inherited duration limit all ended in one second](inherited-limits-end-at-once.md)
+- [Each poll fetched two tokens](openadr-token-per-poll.md)
+- [Events that a wrong time finished stayed active, and took a later event's shed](time-reset-leaves-events.md)
+- [False event states and reasons in the console](console-false-event-states.md)
+- [False statements about exemptions, homes and results](console-false-records.md)
+- [Homes under `Account` and a life-support code under `LSE` were ignored](home-column-under-another-name.md)
+- [Imports and corrections missed the region that an offline device obeyed](files-miss-forwarded-readings.md)
+- [Imports do not bind their idempotency key](import-ignores-idempotency-key.md)
+- [Interrupted snapshot transfers left partial copies](partial-snapshot-copies.md)
+- [Keys, lost input and labels in the console](console-keys-and-lost-input.md)
+- [Large OpenADR events delayed a cancel](openadr-documents-delay-cancel.md)
+- [Large exemptions that waited for a region made others fail with status 429](waiting-exemptions-exhaust-body-budget.md)
+- [Large requests filled the log ahead of a cancel](large-requests-delay-cancel.md)
+- [MQTT packets before the CONNACK were dropped when the client closed](early-mqtt-packets-dropped-at-close.md)
+- [Moved devices dropped their readings behind a full outbox](full-outbox-drops-readings.md)
+- [No cancel reached a region that only the center's leader could not reach](center-leader-without-route.md)
+- [No event credited the interval of a move in which the new region curtailed](interval-of-move-unpaid.md)
+- [No event reports the ramp in the interval of a move or a removal](ramp-of-move-unreported.md)
+- [No metric counted the hello of an unknown device](unknown-hello-not-counted.md)
+- [No report counted the water heaters that a curtailment left too cold](comfort-crossings-not-counted.md)
+- [Nodes that could not serve reported ready](ready-without-serving.md)
+- [Odd text gets a wrong status](odd-text-wrong-status.md)
+- [On slow disks no election ended, and a handover left the site without a leader](no-election-on-slow-disks.md)
+- [One center node's full disk failed every device import](full-disk-fails-import.md)
+- [One device halts a node with two datagrams](probe-before-sync-halts-node.md)
+- [One flipped bit stopped another node, exhausted the heap, or blocked backups](one-flipped-bit.md)
+- [One large request blocked a region's deliveries](large-request-blocks-delivery.md)
+- [One paused or corrupt node stopped a region's backup](backup-depends-on-one-node.md)
+- [Opt-outs for one event are never freed (open)](event-opt-outs-never-freed.md)
+- [Other spellings of a home dropped its exemption](second-spelling-of-home.md)
+- [Periodic uploads were taken for an outage, and a backlog in parts was not](uploads-without-status.md)
+- [Permitted requests exhaust a center node's heap](requests-exhaust-heap.md)
+- [Rare sequences of removals, moves and restores leave a reading unused](rare-seeds-on-ownership.md)
+- [Read barriers over 200 ms stopped all curtailments](slow-barriers-stop-curtailments.md)
+- [Rebalancing drained a region's share](rebalancing-drains-region.md)
+- [Replacements took the shed to 135-142% of its target](replacements-overshoot.md)
+- [Replaying another principal's idempotency key discloses secrets](replay-by-another-principal.md)
+- [Requests for the API description and metrics delayed a cancel](node-routes-delay-cancel.md)
+- [Rests, start counts and capacities were wrong after a second change](rest-and-start-count-after-changes.md)
+- [Result requests hung if only the readings log's leader had no route to the center](readings-leader-without-route.md)
+- [Result rows told the role `settlement` who is exempt](result-rows-name-exemptions.md)
+- [Scenarios dropped promises, and limits were loosened after failures](scenarios-drop-promises.md)
+- [Scheduled events showed capacity that they would not have](scheduled-events-share-capacity.md)
+- [Sites of two releases talked to each other during the upgrade](releases-not-cut-off-in-upgrade.md)
+- [Some medical flags of a device file were ignored](medical-flag-names.md)
+- [The CLI reported "nothing changed" after an attempt of unknown outcome](rejection-after-unknown-attempt.md)
+- [The CLI threw against a center of 0.1.0](client-fails-on-earlier-center.md)
+- [The OpenADR report of a lost event reached up to the rebuild](lost-event-stretches-openadr-report.md)
+- [The agent's MQTT backoff delays a cancel](mqtt-backoff-delays-cancel.md)
+- [The audit log omitted devices, and requests for a regional result](audit-log-omits-devices.md)
+- [The audit passed exports with added rows](audit-accepts-added-rows.md)
+- [The black-box test took forwarded readings for lost ones](black-box-misses-forwarded-readings.md)
+- [The capacity guard guessed which held devices a quote omits](openadr-guard-guesses-held-devices.md)
+- [The capacity guard passed a replacement on capacity that it did not have](openadr-guard-counts-other-devices.md)
+- [The capacity guard refused a postponement and a decrease](openadr-guard-refuses-reduction.md)
+- [The capacity guard refused a postponement into the devices' rest](openadr-guard-refuses-postponement-into-rest.md)
+- [The center's audit log lacked the reason of a region's action](audit-lacks-regional-reason.md)
+- [The console dispatched other regions and times than it confirmed](console-dispatch-differs-from-confirmation.md)
+- [The console lost track of an unanswered dispatch](console-loses-unanswered-request.md)
+- [The console's total margin understated a bias that the regions share](summed-margin-hides-shared-bias.md)
+- [The deletion of an often replaced OpenADR event stopped every center node](openadr-delete-exhausts-heap.md)
+- [The device protocol did not say that a postponement stops a running curtailment](protocol-omits-postponement.md)
+- [The earlier of two overlapping changes of method could settle an event](overlapping-method-changes.md)
+- [The example device misplaced energy after a sleep](example-device-sleep.md)
+- [The example device never uploads a long backlog](example-device-backlog-loop.md)
+- [The interval of a move was unpaid if its reading reached the former region, or after two moves](ceded-reading-stays-at-source.md)
+- [The live interval missed the true shed](live-interval-too-narrow.md)
+- [The manual's `openssl` check rejected manifests after a rotation of the results key](openssl-check-after-key-rotation.md)
+- [The proof of a moved device showed only one of its rows](proof-of-moved-device.md)
+- [The recovery from disk copies credited shed twice](disk-copy-credits-twice.md)
+- [The replacements of one event took quadratic memory](openadr-replaced-ids-quadratic.md)
+- [The replay of a refused home exemption got 422 at a region](refused-home-exemption-replay.md)
+- [The result of a long or postponed event stopped a region](long-event-result-exhausts-heap.md)
+- [The simulation did not find several fixes when they were reverted](simulation-misses-reverted-fixes.md)
+- [The simulation rejected two legal histories of a moved device's readings](simulation-rejects-legal-readings.md)
+- [The simulation's models excused real bugs](model-exceptions.md)
+- [The simulator reported violations of P4 that no server committed](false-violations-over-mqtt.md)
+- [The suffix `utc` was read as local time](lowercase-utc.md)
+- [The upgrade from 0.1.0 made a cell's replicas diverge](upgrade-diverges-replicas.md)
+- [Tomorrow's preview omitted the devices that rest today](day-ahead-preview.md)
+- [Two devices on lossy links were sent no cancel for 200 s](no-cancel-on-lossy-link.md)
+- [Two regions stored the interval of a move, though neither credited it](ceded-copy-precedes-adoption.md)
+- [Two stray quotes dropped the rows between them](stray-quotes-join-rows.md)
+- [Uncommitted entries under an installed snapshot were replicated as committed](uncommitted-entries-under-snapshot.md)
+- [Vanished clients and clients without a token lock others out](vanished-clients-hold-permits.md)
+- [What a device shed after it was moved offline was paid to nobody](moved-offline-device-unpaid.md)
+- [`--device-file` ignored the file's homes](device-file-ignores-homes.md)
+- [`accept-data-loss` as root left a file that the node could not delete](offline-action-owned-by-root.md)
+- [`backup verify` accepted a backup that lacked a log](backup-verify-missing-log.md)
+- [`baseline compute` used another rule than a cluster](baseline-command-overpays.md)
+- [`device export --region North` wrote an empty file](unknown-region-exports-nothing.md)
+- [`device show` contradicted the device](device-show-contradicts-device.md)
+- [`device show` gave a shorter event's end to a device that never received it](until-ignores-displaced-lease.md)
+- [`device show` listed no exemptions during a move](device-show-omits-exemptions.md)
+- [`device show` named too early an end for an offline device after a rebuild](status-omits-unknown-lease.md)
+- [`device show` omitted the lease from a lost cell or a former region](unknown-lease-not-shown.md)
+- [`event amend --end 23:30` extended an overnight event by a day](amended-end-on-wrong-day.md)
+- [`history check` ignored a shortened event on real processes](history-lacks-requested-end.md)
+- [`history check` passed late releases](history-check-passes-late-release.md)
+- [`history check` skipped controls, shared and moved devices, and gaps in a chain](history-check-skips-rows.md)
+- [`reduced_holdout` ignored the inner part of a divided stratum](reduced-holdout-of-divided-stratum.md)
+- [`results diff` listed a change without a cause](change-without-cause.md)
+- [`token list` failed permanently after a restore](token-list-after-restore.md)
+- [Open seeds of the deterministic simulation](open-seeds.md)
+
+What became of each untried suspicion is listed by area: [access](leads-of-access.md), [console](leads-of-console.md), [dispatch](leads-of-dispatch.md), [openadr](leads-of-openadr.md), [operations](leads-of-operations.md), [registry](leads-of-registry.md), [replication](leads-of-replication.md), [results](leads-of-results.md).
+A second reader has [reviewed the changed checks](review-of-changed-checks.md). The independent tests' [scripts and their results](independent-scripts.md) are listed too.
