@@ -19,6 +19,7 @@
     <module>console</module>
     <module>server-common</module>
     <module>gateway</module>
+    <module>connector</module>
     <module>region</module>
     <module>center</module>
     <module>simulator</module>

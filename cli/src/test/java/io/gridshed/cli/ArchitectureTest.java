@@ -37,6 +37,7 @@ class ArchitectureTest {
             "client",
             "server",
             "gateway",
+            "connector",
             "region",
             "center",
             "simulator",

@@ -1,0 +1,58 @@
+package io.gridshed.connector.api;
+
+import io.gridshed.protocol.message.Reading;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One device on a {@link CellLink}. Thread-safe, and no method blocks. */
+public interface AttachedDevice {
+    DeviceProfile getProfile();
+
+    /**
+     * Returns what may be written to the equipment now. Call it at the socket write, and never queue its result.
+     *
+     * <p>It is empty before the first read barrier, and for a curtailment that may be past its {@code deliver_by}. The
+     * link then reads the state again, and calls the listener. A removed device has a release.
+     */
+    Optional<Directive> findDirective();
+
+    /** Returns the newest directive, however old. Use it to plan, and never to send a curtailment. */
+    Optional<Directive> findLastDirective();
+
+    /** Reports that the equipment has accepted {@code directive}. */
+    void confirmDirective(Directive directive);
+
+    /**
+     * Reports a new measurement. The cell dates it by its arrival, and uses it for 60 s plus the device's {@code
+     * refresh_s}.
+     *
+     * @param isCurtailing whether the appliance was under a curtailment when it was measured
+     */
+    void reportPower(int powerWatts, boolean isCurtailing);
+
+    /**
+     * Sets whether a command would reach the equipment, which is true after the attachment. The cell selects no device
+     * that has been unreachable for 60 s. Directives keep arriving.
+     */
+    void setReachable(boolean isReachable);
+
+    /** Reports the resident's opt-out. Until the first call, the cell keeps the state that it has. */
+    void setOptedOut(boolean isOptedOut);
+
+    /**
+     * Completes when {@code readings} and {@code register} are durable. Readings that the cell rejects for good are
+     * dropped and counted. The first value of an interval is kept, so a repetition must have the same values.
+     *
+     * @param readings in ascending order; there may be gaps, or none
+     * @param register the newest boundary register, or null. It is stored only after or with the readings.
+     */
+    CompletableFuture<Void> storeReadings(List<Reading> readings, @Nullable MeterRegister register);
+
+    /** Returns the stored register with the latest boundary, from which another process's intervals continue. */
+    CompletableFuture<Optional<MeterRegister>> loadRegister();
+
+    /** Ends the attachment, without a call of the listener. */
+    void detachDevice();
+}

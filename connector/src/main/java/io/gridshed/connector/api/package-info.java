@@ -1,0 +1,5 @@
+/** What an adapter implements, and what it calls. See docs/connectors.md. */
+@NullMarked
+package io.gridshed.connector.api;
+
+import org.jspecify.annotations.NullMarked;
