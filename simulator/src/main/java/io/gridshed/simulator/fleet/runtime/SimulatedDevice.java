@@ -17,7 +17,7 @@ import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.LoggedCommand;
 import org.jspecify.annotations.Nullable;
 
-/** One device: runs the production agent on its hardware, and controls its power and its link. */
+/** One device: runs the production agent or a vendor's firmware on its hardware, and controls its power and its link. */
 final class SimulatedDevice extends DeviceHardware {
     /** The longest time over which the truth averages a device's shed. */
     private static final long MAX_TRUTH_STEP_MILLIS = 30_000;
@@ -31,6 +31,7 @@ final class SimulatedDevice extends DeviceHardware {
 
     private final DeviceCredentials credentials;
     private @Nullable DeviceAgent agent;
+    private @Nullable VendorFirmware firmware;
     private @Nullable MqttConnector mqttConnector;
     private @Nullable MqttAdapter mqtt;
     private boolean hasBooted;
@@ -77,8 +78,13 @@ final class SimulatedDevice extends DeviceHardware {
     void startDevice() {
         if (!hasBooted && powerCutCount == 0) {
             bootMicros = context.loop().getNowMicros();
-            long startJoules = meterElapsedIntervals();
-            createAgent().resumeInterval(getRecordedUntilMillis(), startJoules);
+            hasBooted = true;
+            if (firmware != null) {
+                firmware.bootFirmware();
+            } else {
+                long startJoules = meterElapsedIntervals();
+                createAgent().resumeInterval(getRecordedUntilMillis(), startJoules);
+            }
             wakeUp();
         }
     }
@@ -86,6 +92,8 @@ final class SimulatedDevice extends DeviceHardware {
     void wakeUp() {
         if (agent != null) {
             agent.advanceTime(getDeviceMillis());
+        } else if (firmware != null && isRunning()) {
+            firmware.advanceTime();
         }
         finishAgentCall();
     }
@@ -127,6 +135,11 @@ final class SimulatedDevice extends DeviceHardware {
     /** Makes the device use MQTT instead of UDP. Call it before the first boot. */
     void enableMqtt(MqttConnector connector) {
         mqttConnector = connector;
+    }
+
+    /** Makes the device run {@code vendorFirmware} instead of the agent. Call it before the first boot. */
+    void installFirmware(VendorFirmware vendorFirmware) {
+        firmware = vendorFirmware;
     }
 
     void receiveMessage(FromNode message) {
@@ -181,6 +194,9 @@ final class SimulatedDevice extends DeviceHardware {
                     mqtt.resetConnection();
                 }
                 finishAgentCall();
+            } else if (firmware != null && isRunning()) {
+                firmware.notifyLinkDown();
+                wakeUp();
             }
         }
     }
@@ -197,6 +213,9 @@ final class SimulatedDevice extends DeviceHardware {
         if (agent != null) {
             agent.notifyLinkUp(getDeviceMillis());
             finishAgentCall();
+        } else if (firmware != null && isRunning()) {
+            firmware.notifyLinkUp();
+            wakeUp();
         }
     }
 
@@ -204,6 +223,9 @@ final class SimulatedDevice extends DeviceHardware {
     void rebootDevice(DisconnectMode mode, long downtimeMicros) {
         wakeUp();
         agent = null;
+        if (firmware != null && isRunning()) {
+            firmware.cutPower();
+        }
         if (mqtt != null) {
             mqtt.closeConnection();
         }
@@ -217,7 +239,12 @@ final class SimulatedDevice extends DeviceHardware {
         context.loop().scheduleAction(downtimeMicros, () -> {
             if (--powerCutCount == 0) {
                 updateLinkState();
-                createAgent();
+                hasBooted = true;
+                if (firmware != null) {
+                    firmware.bootFirmware();
+                } else {
+                    createAgent();
+                }
                 wakeUp();
             }
         });
@@ -239,17 +266,21 @@ final class SimulatedDevice extends DeviceHardware {
 
     /** Returns whether the setting changed. A device without power takes no input. */
     private boolean setOptedOut(boolean isOptedOut) {
-        if (agent == null || loadState().isOptedOut() == isOptedOut) {
+        if (agent != null && loadState().isOptedOut() != isOptedOut) {
+            agent.setOptedOut(isOptedOut, getDeviceMillis());
+        } else if (firmware == null || !isRunning() || !firmware.setOptedOut(isOptedOut)) {
             return false;
         }
-        agent.setOptedOut(isOptedOut, getDeviceMillis());
         recorder.logEvent(isOptedOut ? DeviceLogKind.OPTED_OUT : DeviceLogKind.OPTED_IN);
         finishAgentCall();
         return true;
     }
 
+    private boolean isRunning() {
+        return hasBooted && powerCutCount == 0;
+    }
+
     private DeviceAgent createAgent() {
-        hasBooted = true;
         agent = new DeviceAgent(context.agents(), credentials, slot, this, getDeviceMillis());
         mqtt = mqttConnector == null ? null : new MqttAdapter(this, mqttConnector, agent);
         return agent;
@@ -269,6 +300,9 @@ final class SimulatedDevice extends DeviceHardware {
         long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
         if (deadlineMillis != Long.MAX_VALUE) {
             deadlineTick = Math.min(deadlineTick, Math.ceilDiv(clock.toReferenceMicros(deadlineMillis), 1000));
+        }
+        if (firmware != null && isRunning()) {
+            deadlineTick = Math.min(deadlineTick, firmware.getNextDeadlineMillis());
         }
         context.wakeups().setDeadline(slot, deadlineTick);
     }
