@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.gridshed</groupId>
       <artifactId>gridshed-gateway</artifactId>
       <version>${project.version}</version>

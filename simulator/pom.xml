@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.gridshed</groupId>
+      <artifactId>gridshed-connector</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.gridshed</groupId>
       <artifactId>gridshed-agent</artifactId>
       <version>${project.version}</version>
     </dependency>

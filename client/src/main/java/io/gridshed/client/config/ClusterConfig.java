@@ -3,6 +3,7 @@ package io.gridshed.client.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.format.InvalidInputException;
@@ -32,7 +33,8 @@ public record ClusterConfig(
         int readingIntervalS,
         List<RegionConfig> regions,
         List<NodeConfig> nodes,
-        Map<String, JsonNode> settings) {
+        Map<String, JsonNode> settings,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorConfig> connectors) {
     public static final int FORMAT_VERSION = 1;
     /** The site of the center's nodes. */
     public static final String CENTER = CenterState.CENTER_SITE;
@@ -64,9 +66,21 @@ public record ClusterConfig(
                     SETTINGS_SECTIONS);
         }
         checkTopology(regions, nodes);
+        connectors = connectors == null ? List.of() : List.copyOf(connectors);
+        checkConnectors(regions, nodes, connectors);
         for (RegionConfig region : regions) {
             var _ = createNodeList(nodes, region.name());
         }
+    }
+
+    /** Creates a cluster without connectors. */
+    public ClusterConfig(
+            int formatVersion,
+            int readingIntervalS,
+            List<RegionConfig> regions,
+            List<NodeConfig> nodes,
+            Map<String, JsonNode> settings) {
+        this(formatVersion, readingIntervalS, regions, nodes, settings, List.of());
     }
 
     @JsonIgnore
@@ -142,11 +156,15 @@ public record ClusterConfig(
     public ClusterConfig withSettings(String section, Object value) {
         Map<String, JsonNode> newSettings = new TreeMap<>(settings);
         newSettings.put(section, Mappers.JSON.valueToTree(value));
-        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, newSettings);
+        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, newSettings, connectors);
     }
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-        return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings);
+        return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings, connectors);
+    }
+
+    public ClusterConfig withConnectors(List<ConnectorConfig> newConnectors) {
+        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, settings, newConnectors);
     }
 
     /** Returns a copy in which each site's nodes are assigned to {@code zones} in turn, or this if that is empty. */
@@ -209,6 +227,24 @@ public record ClusterConfig(
                             == 1,
                     "site %s: either every node or none must have a zone",
                     site);
+        }
+    }
+
+    private static void checkConnectors(
+            List<RegionConfig> regions, List<NodeConfig> nodes, List<ConnectorConfig> connectors) {
+        Set<String> names = new HashSet<>();
+        Set<String> processIds =
+                new HashSet<>(nodes.stream().map(NodeConfig::id).toList());
+        for (ConnectorConfig connector : connectors) {
+            checkArgument(names.add(connector.name()), "connector %s is listed twice", connector.name());
+            for (ConnectorProcessConfig process : connector.processes()) {
+                checkArgument(processIds.add(process.id()), "id=%s names two processes", process.id());
+                checkArgument(
+                        regions.stream().anyMatch(region -> region.name().equals(process.region())),
+                        "process %s: region=%s is not listed",
+                        process.id(),
+                        process.region());
+            }
         }
     }
 }

@@ -25,6 +25,19 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("node-" + nodeId + "-key.pem");
     }
 
+    public Path getConnectorCertificateFile(String processId) {
+        return directory.resolve("connector-" + processId + ".pem");
+    }
+
+    public Path getConnectorKeyFile(String processId) {
+        return directory.resolve("connector-" + processId + ".key");
+    }
+
+    /** Returns the file with an adapter's own secret, such as a vendor's API key. */
+    public Path getConnectorSecretFile(String connectorName) {
+        return directory.resolve("connector-" + connectorName + ".secret");
+    }
+
     public Path getDeviceSecretFile() {
         return directory.resolve("device-secret");
     }

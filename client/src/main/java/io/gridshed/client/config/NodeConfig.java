@@ -112,7 +112,7 @@ public record NodeConfig(
     }
 
     /** Returns {@code value} without the brackets of an IPv6 address. */
-    private static String parseHost(String nodeId, String key, String value) {
+    static String parseHost(String nodeId, String key, String value) {
         if (value.startsWith("[") && InetAddresses.isUriInetAddress(value)) {
             return value.substring(1, value.length() - 1);
         }

@@ -25,12 +25,16 @@ public interface AttachedDevice {
     void confirmDirective(Directive directive);
 
     /**
-     * Reports a new measurement. The cell dates it by its arrival, and uses it for 60 s plus the device's {@code
-     * refresh_s}.
+     * Reports a new measurement. The cell uses it until its age is 60 s plus the device's {@code refresh_s}.
      *
      * @param isCurtailing whether the appliance was under a curtailment when it was measured
      */
-    void reportPower(int powerWatts, boolean isCurtailing);
+    void reportPower(int powerWatts, boolean isCurtailing, long ageMillis);
+
+    /** Reports a measurement that has just been taken. */
+    default void reportPower(int powerWatts, boolean isCurtailing) {
+        reportPower(powerWatts, isCurtailing, 0);
+    }
 
     /**
      * Sets whether a command would reach the equipment, which is true after the attachment. The cell selects no device

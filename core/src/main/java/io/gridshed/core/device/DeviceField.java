@@ -32,5 +32,10 @@ public enum DeviceField {
     /** 1 or 0. */
     IS_METER_RANGE_KNOWN,
     /** As in {@code DeviceRecord}. */
-    EXACT_ID_MASK
+    EXACT_ID_MASK,
+    /** This and the next hold 1 plus an index into the table of labels, or 0. */
+    CONNECTOR,
+    VENDOR_GROUP,
+    /** The ordinal of the {@link ExpiryEnforcer}. */
+    EXPIRY_ENFORCER
 }

@@ -91,6 +91,13 @@ public interface DeviceRegistry {
 
     String getProgram(int deviceIndex);
 
+    /** Returns the name of the connector through which the device is reached. */
+    String getConnector(int deviceIndex);
+
+    String getVendorGroup(int deviceIndex);
+
+    ExpiryEnforcer getExpiryEnforcer(int deviceIndex);
+
     int getKeyGeneration(int deviceIndex);
 
     /** Returns the highest opt-out counter committed for the device, or 0. */

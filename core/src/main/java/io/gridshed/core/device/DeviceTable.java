@@ -217,6 +217,9 @@ public final class DeviceTable {
         setName(DeviceField.SUBSTATION, deviceIndex, device.getSubstation());
         setName(DeviceField.FEEDER, deviceIndex, device.getFeeder());
         setName(DeviceField.PROGRAM, deviceIndex, device.getProgram());
+        setName(DeviceField.CONNECTOR, deviceIndex, device.getConnector());
+        setName(DeviceField.VENDOR_GROUP, deviceIndex, device.getVendorGroup());
+        setValue(DeviceField.EXPIRY_ENFORCER, deviceIndex, device.getExpiryEnforcer());
         var comfortLimit = new ComfortLimit(device.getComfortMinimumTenths(), device.getComfortMaximumTenths());
         setValue(DeviceField.COMFORT_LIMIT, deviceIndex, comfortLimit.toPackedInt());
         raiseValue(DeviceField.KEY_GENERATION, deviceIndex, device.getKeyGeneration());

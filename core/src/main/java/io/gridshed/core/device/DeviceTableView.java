@@ -140,6 +140,21 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public String getConnector(int deviceIndex) {
+        return table.get().getName(DeviceField.CONNECTOR, deviceIndex);
+    }
+
+    @Override
+    public String getVendorGroup(int deviceIndex) {
+        return table.get().getName(DeviceField.VENDOR_GROUP, deviceIndex);
+    }
+
+    @Override
+    public ExpiryEnforcer getExpiryEnforcer(int deviceIndex) {
+        return ExpiryEnforcer.ALL.get(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex));
+    }
+
+    @Override
     public int getKeyGeneration(int deviceIndex) {
         return getValue(DeviceField.KEY_GENERATION, deviceIndex);
     }
@@ -170,6 +185,9 @@ public final class DeviceTableView implements DeviceRegistry {
                 .setSubstation(getSubstation(deviceIndex))
                 .setFeeder(getFeeder(deviceIndex))
                 .setProgram(getProgram(deviceIndex))
+                .setConnector(getConnector(deviceIndex))
+                .setVendorGroup(getVendorGroup(deviceIndex))
+                .setExpiryEnforcer(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex))
                 .setComfortMinimumTenths(comfortLimit.minimumTenths())
                 .setComfortMaximumTenths(comfortLimit.maximumTenths())
                 .setKeyGeneration(getKeyGeneration(deviceIndex))

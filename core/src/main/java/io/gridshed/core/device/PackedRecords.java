@@ -38,10 +38,13 @@ public final class PackedRecords {
     private static final int KEY_GENERATION = 11;
     private static final int IS_METER_RANGE_KNOWN = 12;
     private static final int EXACT_ID_MASK = 13;
-    private static final int VALUE_COUNT = 14;
+    private static final int CONNECTOR = 14;
+    private static final int VENDOR_GROUP = 15;
+    private static final int EXPIRY_ENFORCER = 16;
+    private static final int VALUE_COUNT = 17;
 
-    /** The varints of the mask and the values, and five identifiers. */
-    private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 5 * (2 + DeviceIdTable.MAX_ID_BYTES);
+    /** The varints of the mask and the values, and seven identifiers. */
+    private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 7 * (2 + DeviceIdTable.MAX_ID_BYTES);
 
     private PackedRecords() {}
 
@@ -75,7 +78,10 @@ public final class PackedRecords {
                     | setValue(COMFORT_MAXIMUM, record.getComfortMaximumTenths())
                     | setValue(KEY_GENERATION, record.getKeyGeneration())
                     | setValue(IS_METER_RANGE_KNOWN, record.getIsMeterRangeKnown() ? 1 : 0)
-                    | setValue(EXACT_ID_MASK, record.getExactIdMask());
+                    | setValue(EXACT_ID_MASK, record.getExactIdMask())
+                    | setValue(CONNECTOR, addLabel(record.getConnector()))
+                    | setValue(VENDOR_GROUP, addLabel(record.getVendorGroup()))
+                    | setValue(EXPIRY_ENFORCER, record.getExpiryEnforcer());
             writeVarint(output, mask);
             for (; mask != 0; mask &= mask - 1) {
                 int field = Integer.numberOfTrailingZeros(mask);
@@ -162,13 +168,16 @@ public final class PackedRecords {
                 .setComfortMinimumTenths(values[COMFORT_MINIMUM])
                 .setComfortMaximumTenths(values[COMFORT_MAXIMUM])
                 .setExactIdMask(values[EXACT_ID_MASK])
+                .setConnector(labels.get(values[CONNECTOR]))
+                .setVendorGroup(labels.get(values[VENDOR_GROUP]))
+                .setExpiryEnforcer(values[EXPIRY_ENFORCER])
                 .setKeyGeneration(values[KEY_GENERATION])
                 .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN] != 0)
                 .build();
     }
 
     private static boolean isLabel(int field) {
-        return field >= SUBSTATION && field <= PROGRAM;
+        return (field >= SUBSTATION && field <= PROGRAM) || field == CONNECTOR || field == VENDOR_GROUP;
     }
 
     private static void writeVarint(ByteBuffer output, int value) {

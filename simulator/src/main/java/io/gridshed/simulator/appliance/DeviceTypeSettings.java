@@ -6,7 +6,10 @@ import static io.gridshed.simulator.fleet.settings.SettingChecks.checkNonNegativ
 import static io.gridshed.simulator.fleet.settings.SettingChecks.checkPresent;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
+import io.gridshed.simulator.fleet.settings.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param selfConsumptionFraction the share of physical batteries that supply their home's load without a command
  * @param response how late the appliances obey; at once if empty
  * @param metering what the devices know of their power; all have a power meter if empty
+ * @param transports the shares of the transports, of which all but {@code coap} end in connectors. If it is empty, {@code mqtt_fraction} applies.
  */
 public record DeviceTypeSettings(
         Double fraction,
@@ -31,7 +35,8 @@ public record DeviceTypeSettings(
         Double activeFraction,
         double selfConsumptionFraction,
         List<ResponseClass> response,
-        List<MeteringClass> metering) {
+        List<MeteringClass> metering,
+        Map<Transport, Double> transports) {
     public DeviceTypeSettings {
         checkFraction("fraction", checkPresent("fraction", fraction));
         checkNonNegative("load_kw_mean", loadKwMean);
@@ -42,12 +47,23 @@ public record DeviceTypeSettings(
         checkFraction("self_consumption_fraction", selfConsumptionFraction);
         response = checkClasses("response", response, ResponseClass::fraction);
         metering = checkClasses("metering", metering, MeteringClass::fraction);
+        if (transports == null || transports.isEmpty()) {
+            transports = Map.of();
+        } else {
+            transports.forEach((transport, share) -> checkFraction(
+                    "transports." + transport.getExternalName(),
+                    checkPresent("transports." + transport.getExternalName(), share)));
+            checkFractionSum(
+                    "transports",
+                    transports.values().stream().mapToDouble(share -> share).sum());
+            transports = Maps.immutableEnumMap(transports);
+        }
     }
 
     /** Creates settings for appliances that obey at once and have a power meter. */
     public DeviceTypeSettings(
             double fraction, double loadKwMean, double shedKwMean, double shedKwSigma, double activeFraction) {
-        this(fraction, loadKwMean, shedKwMean, shedKwSigma, activeFraction, 0, List.of(), List.of());
+        this(fraction, loadKwMean, shedKwMean, shedKwSigma, activeFraction, 0, List.of(), List.of(), Map.of());
     }
 
     /** Returns settings for the physical model. */

@@ -1,8 +1,10 @@
 package io.gridshed.simulator.fleet;
 
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.history.HistoryWriter;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the number of event loops; 0 to choose from the device count and the processor count
  * @param keepsAcknowledgedReadings whether {@code inject_reading_faults} can resend readings of the run as well as
  *     history; it costs 24 bytes per reading
+ * @param connectors those of the cluster
  */
 public record FleetOptions(
         Population population,
@@ -22,8 +25,9 @@ public record FleetOptions(
         @Nullable Path certificateAuthorityFile,
         HistoryWriter history,
         int threadCount,
-        boolean keepsAcknowledgedReadings) {
-    /** Options for a timeline without reading faults. */
+        boolean keepsAcknowledgedReadings,
+        List<ConnectorConfig> connectors) {
+    /** Options for a timeline without reading faults, on a cluster without connectors. */
     public FleetOptions(
             Population population,
             Shard shard,
@@ -31,6 +35,6 @@ public record FleetOptions(
             @Nullable Path certificateAuthorityFile,
             HistoryWriter history,
             int threadCount) {
-        this(population, shard, credentialsFile, certificateAuthorityFile, history, threadCount, false);
+        this(population, shard, credentialsFile, certificateAuthorityFile, history, threadCount, false, List.of());
     }
 }

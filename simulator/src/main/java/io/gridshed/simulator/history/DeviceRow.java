@@ -5,6 +5,7 @@ package io.gridshed.simulator.history;
  *
  * @param linkClass the {@code class} of its home's link; empty if unknown
  * @param substation empty if unknown
+ * @param transport as in the scenario key {@code transports}; empty if unknown
  */
 public record DeviceRow(
         String deviceId,
@@ -14,9 +15,10 @@ public record DeviceRow(
         boolean isExempt,
         boolean isOptedOut,
         String linkClass,
-        String substation) {
+        String substation,
+        String transport) {
     public DeviceRow(
             String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {
-        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "");
+        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "", "");
     }
 }

@@ -40,7 +40,8 @@ public final class HistoryTables {
                     ".csv",
                     "device_id,region,feeder,device_type,is_exempt,is_opted_out",
                     "link_class",
-                    "substation");
+                    "substation",
+                    "transport");
         }
 
         @Override
@@ -52,7 +53,8 @@ public final class HistoryTables {
                     .addText(Boolean.toString(row.isExempt()))
                     .addText(Boolean.toString(row.isOptedOut()))
                     .addText(row.linkClass())
-                    .addText(row.substation());
+                    .addText(row.substation())
+                    .addText(row.transport());
         }
 
         @Override
@@ -65,7 +67,8 @@ public final class HistoryTables {
                     parseBoolean(cells.get(4)),
                     parseBoolean(cells.get(5)),
                     cells.get(6).getOptionalText(),
-                    cells.get(7).getOptionalText());
+                    cells.get(7).getOptionalText(),
+                    cells.get(8).getOptionalText());
         }
 
         private static boolean parseBoolean(CsvReader.Column cell) {

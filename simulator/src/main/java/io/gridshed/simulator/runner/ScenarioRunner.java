@@ -118,7 +118,8 @@ public final class ScenarioRunner {
                 history,
                 /* threadCount= */ 0,
                 scenario.timeline().stream()
-                        .anyMatch(step -> step.action() instanceof Step.OnDevices(DeviceStep.InjectReadingFaults _))));
+                        .anyMatch(step -> step.action() instanceof Step.OnDevices(DeviceStep.InjectReadingFaults _)),
+                directory.readConfig().connectors()));
     }
 
     static Consumer<String> throttleProgress(Consumer<String> listener) {

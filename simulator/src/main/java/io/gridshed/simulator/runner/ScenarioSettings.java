@@ -24,7 +24,8 @@ public final class ScenarioSettings {
                         scenario.telemetry().intervalSeconds(),
                         config.regions(),
                         config.nodes(),
-                        config.settings())
+                        config.settings(),
+                        config.connectors())
                 .withZones(scenario.cluster().listZones());
         try {
             for (Map.Entry<String, JsonNode> section :

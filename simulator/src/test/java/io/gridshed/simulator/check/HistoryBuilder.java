@@ -100,7 +100,8 @@ final class HistoryBuilder {
                         isExempt,
                         isOptedOut,
                         "",
-                        region + "-substation"));
+                        region + "-substation",
+                        ""));
     }
 
     HistoryBuilder addRow(double seconds, String deviceId, DeviceLogKind kind) {

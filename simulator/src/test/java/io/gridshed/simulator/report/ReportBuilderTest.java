@@ -67,7 +67,8 @@ class ReportBuilderTest {
                             false,
                             false,
                             device < 150 ? "cable" : "cellular",
-                            "")));
+                            "",
+                            device < 150 ? "coap" : "mqtt")));
         }
     }
 

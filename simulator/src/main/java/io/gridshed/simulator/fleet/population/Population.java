@@ -8,12 +8,15 @@ import io.gridshed.simulator.appliance.LoadTrace;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
+import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -29,6 +32,7 @@ public final class Population {
     private final List<Feeder> feeders;
     private final WeightedChoice<DeviceType> typeChoice;
     private final WeightedChoice<LinkClass> linkChoice;
+    private final Map<DeviceType, WeightedChoice<Transport>> transportChoices = new EnumMap<>(DeviceType.class);
     private final int[] homeByDevice;
     private final Feeder[] feederByDevice;
 
@@ -41,6 +45,15 @@ public final class Population {
             return typeSettings == null ? 0 : typeSettings.fraction();
         });
         linkChoice = new WeightedChoice<>(definition.network().deviceLinks(), LinkClass::fraction);
+        settings.deviceTypes().forEach((type, typeSettings) -> {
+            if (!typeSettings.transports().isEmpty()) {
+                transportChoices.put(
+                        type,
+                        new WeightedChoice<>(
+                                List.of(Transport.values()),
+                                transport -> typeSettings.transports().getOrDefault(transport, 0.0)));
+            }
+        });
         homeByDevice = new int[definition.deviceCount()];
         feederByDevice = new Feeder[definition.deviceCount()];
         var feederChoice = new WeightedChoice<>(feeders, Feeder::fleetFraction);
@@ -112,7 +125,28 @@ public final class Population {
     }
 
     public boolean usesMqtt(int device) {
-        return drawUniform(getHome(device), "mqtt") < definition.fleet().mqttFraction();
+        return getTransport(device) == Transport.MQTT;
+    }
+
+    public Transport getTransport(int device) {
+        WeightedChoice<Transport> choice = transportChoices.get(getType(device));
+        if (choice != null) {
+            return choice.chooseItem(drawUniform(device, "transport"));
+        }
+        return drawUniform(getHome(device), "mqtt") < definition.fleet().mqttFraction()
+                ? Transport.MQTT
+                : Transport.COAP;
+    }
+
+    /** Returns the device's {@code connector} column: the empty string if it talks to the nodes. */
+    public String getConnectorName(int device) {
+        Transport transport = getTransport(device);
+        return switch (transport) {
+            case COAP -> "";
+            case MQTT -> transportChoices.containsKey(getType(device)) ? transport.getExternalName() : "";
+            case OCPP -> transport.getExternalName();
+            case VENDOR_CLOUD -> "cloud";
+        };
     }
 
     /** @param originMillis the time at which the appliances start; earlier readings are history */
@@ -140,7 +174,8 @@ public final class Population {
                 isExempt(device),
                 isOptedOut(device),
                 getLinkClass(device).name(),
-                getFeeder(device).substation());
+                getFeeder(device).substation(),
+                getTransport(device).getExternalName());
     }
 
     public List<String> listDeviceIds(IntPredicate filter) {
