@@ -48,6 +48,9 @@ public final class DeviceObservations {
 
     private final AtomicReferenceArray<AtomicLongArray> pages = new AtomicReferenceArray<>(PAGE_COUNT);
 
+    /** A page exists only once one of its devices has stated the age of its power. */
+    private final AtomicReferenceArray<AtomicLongArray> powerTimePages = new AtomicReferenceArray<>(PAGE_COUNT);
+
     private final IntPredicate isExpected;
     private final DenseSlots slots;
 
@@ -174,6 +177,20 @@ public final class DeviceObservations {
         }
     }
 
+    /** Returns when the device measured its newest power, to the second, or {@link #NONE} if it has never said so. */
+    public long getPowerTimeMillis(int deviceIndex) {
+        int slot = slots.findSlot(deviceIndex);
+        AtomicLongArray page = slot == DenseSlots.NOT_FOUND ? null : powerTimePages.getAcquire(slot >>> PAGE_SHIFT);
+        return page == null ? NONE : page.getAcquire(slot % PAGE_DEVICE_COUNT);
+    }
+
+    /** Records that the device measured its newest power at {@code timeMillis}, which is before the receipt. */
+    public void recordPowerTime(int deviceIndex, long timeMillis) {
+        int slot = slots.getSlot(deviceIndex);
+        getPage(powerTimePages, slot, 1)
+                .accumulateAndGet(slot % PAGE_DEVICE_COUNT, timeMillis / 1000 * 1000, Math::max);
+    }
+
     private long getField(int deviceIndex, int field) {
         checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
         int slot = slots.findSlot(deviceIndex);
@@ -193,9 +210,13 @@ public final class DeviceObservations {
     }
 
     private AtomicLongArray getPage(int slot) {
+        return getPage(pages, slot, FIELD_COUNT);
+    }
+
+    private static AtomicLongArray getPage(AtomicReferenceArray<AtomicLongArray> pages, int slot, int fieldCount) {
         int pageIndex = slot >>> PAGE_SHIFT;
         if (pages.getAcquire(pageIndex) == null) {
-            pages.compareAndSet(pageIndex, null, new AtomicLongArray(PAGE_DEVICE_COUNT * FIELD_COUNT));
+            pages.compareAndSet(pageIndex, null, new AtomicLongArray(PAGE_DEVICE_COUNT * fieldCount));
         }
         return pages.getAcquire(pageIndex);
     }

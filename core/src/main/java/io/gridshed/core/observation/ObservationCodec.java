@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.observation.proto.ObservationRows;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Copies observations between nodes. A row holds a device's whole observation, so it supersedes all earlier rows. */
 public final class ObservationCodec {
@@ -32,6 +33,15 @@ public final class ObservationCodec {
             previousMeasuredIndex = measuredIndex;
             previousMeasurement = measurement;
         }
+        if (IntStream.of(deviceIndexes)
+                .anyMatch(index -> observations.getPowerTimeMillis(index) != DeviceObservations.NONE)) {
+            long previousSeconds = 0;
+            for (int deviceIndex : deviceIndexes) {
+                long seconds = observations.getPowerTimeMillis(deviceIndex) / 1000;
+                rows.addPowerTimeSeconds(seconds - previousSeconds);
+                previousSeconds = seconds;
+            }
+        }
         return rows.build();
     }
 
@@ -42,7 +52,8 @@ public final class ObservationCodec {
                 rows.getConfirmedIndexCount() == rowCount
                         && rows.getHeardMillisCount() == rowCount
                         && rows.getMeasuredIndexCount() == rowCount
-                        && rows.getMeasurementCount() == rowCount,
+                        && rows.getMeasurementCount() == rowCount
+                        && (rows.getPowerTimeSecondsCount() == rowCount || rows.getPowerTimeSecondsCount() == 0),
                 "A column of the observations does not have rowCount=%s values",
                 rowCount);
         int deviceIndex = 0;
@@ -50,6 +61,7 @@ public final class ObservationCodec {
         long heardMillis = 0;
         long measurement = 0;
         long measuredIndex = 0;
+        long powerTimeSeconds = 0;
         for (int row = 0; row < rowCount; row++) {
             deviceIndex += rows.getDeviceIndex(row);
             confirmedIndex += rows.getConfirmedIndex(row);
@@ -60,6 +72,10 @@ public final class ObservationCodec {
             observations.recordContact(deviceIndex, heardMillis);
             if (measurement != PowerMeasurement.UNKNOWN) {
                 observations.recordMeasurement(deviceIndex, measurement, measuredIndex);
+            }
+            powerTimeSeconds += row < rows.getPowerTimeSecondsCount() ? rows.getPowerTimeSeconds(row) : 0;
+            if (powerTimeSeconds != 0) {
+                observations.recordPowerTime(deviceIndex, 1000 * powerTimeSeconds);
             }
             listener.accept(deviceIndex);
         }

@@ -43,7 +43,7 @@ public final class RegionInputs {
     public static final Duration MAX_DURATION = Duration.ofDays(366);
 
     /** A power report that is older is of no use as feedback. */
-    public static final int MAX_REFRESH_SECONDS = 900;
+    public static final int MAX_REFRESH_SECONDS = 5400;
 
     private RegionInputs() {}
 

@@ -1,9 +1,12 @@
 package io.gridshed.gateway.shard;
 
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowTable;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.StatusView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -18,6 +21,7 @@ final class ObservationRecorder {
     private final DeviceSlots slots;
     private final PushScheduler pushes;
     private final ShadowTable shadows;
+    private final DeviceRegistry registry;
     private final DeviceObservations observations;
     private final IntArrayList heardDevices = new IntArrayList();
     private boolean isUrgent;
@@ -26,13 +30,14 @@ final class ObservationRecorder {
     ObservationRecorder(
             GatewayClock clock,
             GatewayCounters counters,
-            ShadowTable shadows,
+            RegionState state,
             DigestExchange digests,
             DeviceSlots slots,
             PushScheduler pushes) {
         this.clock = clock;
         this.counters = counters;
-        this.shadows = shadows;
+        shadows = state.getShadows();
+        registry = state.getRegistry();
         this.digests = digests;
         observations = digests.getObservations();
         this.slots = slots;
@@ -48,10 +53,15 @@ final class ObservationRecorder {
         recordConfirmation(deviceIndex, appliedIndex);
         long regionTimeMillis = clock.getRegionTimeMillis();
         observations.recordContact(deviceIndex, regionTimeMillis);
-        if (status.hasPower()) {
+        if (status.powerAgeMillis() > 0) {
+            observations.recordPowerTime(deviceIndex, regionTimeMillis - status.powerAgeMillis());
+        }
+        // The measurement of an unmetered device holds its presence and is_curtailing. Rounds ignore its power.
+        if (status.hasPower() || registry.getMeteringKind(deviceIndex) == MeteringKind.NONE) {
             observations.recordMeasurement(
                     deviceIndex,
-                    PowerMeasurement.packMeasurement(regionTimeMillis, status.powerWatts(), status.isCurtailing()),
+                    PowerMeasurement.packMeasurement(
+                            regionTimeMillis, status.hasPower() ? status.powerWatts() : 0, status.isCurtailing()),
                     appliedIndex);
         }
         heardDevices.add(deviceIndex);

@@ -14,6 +14,11 @@ public interface StatusView {
 
     int powerWatts();
 
+    /** Returns how long ago the power was measured, or 0 if the status does not say. */
+    default int powerAgeMillis() {
+        return 0;
+    }
+
     default boolean hasPower() {
         return powerWatts() != DeviceStatus.UNKNOWN_POWER;
     }

@@ -14,6 +14,7 @@ import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.server.region.proto.DeviceCommand;
 import io.gridshed.server.region.proto.DeviceCurtailment;
 import io.gridshed.server.region.proto.RegionDeviceStatus;
@@ -71,7 +72,7 @@ public final class DeviceStatusReader {
         coverUnknownLease(known, deviceIndex, observation, status.getCommandsList(), nowMillis)
                 .ifPresent(status::setCurtailment);
         long measurement = observation.getMeasurement();
-        if (measurement != PowerMeasurement.UNKNOWN) {
+        if (measurement != PowerMeasurement.UNKNOWN && registry.getMeteringKind(deviceIndex) != MeteringKind.NONE) {
             status.setPowerWatts(PowerMeasurement.getPowerWatts(measurement));
         }
         return Optional.of(status.build());
