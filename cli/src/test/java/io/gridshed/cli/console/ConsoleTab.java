@@ -61,11 +61,16 @@ final class ConsoleTab implements AutoCloseable {
         findButton(name).click();
     }
 
-    /** Clicks the first link with that name. */
+    /** Clicks the first link with that name, and waits until its page has replaced the present one. */
     void clickLink(String name) {
         page.getByRole(AriaRole.LINK, new Page.GetByRoleOptions().setName(name).setExact(true))
                 .first()
                 .click();
+        awaitNavigation();
+    }
+
+    private void awaitNavigation() {
+        awaitCount("main[data-key]:not([data-key='%s'])".formatted(page.evaluate("location.hash")), 0);
     }
 
     /** Returns the control whose label starts with {@code label}. An open dialog follows the page in the document. */
@@ -84,12 +89,12 @@ final class ConsoleTab implements AutoCloseable {
 
     void openPage(String address) {
         page.evaluate("address => { location.hash = address; }", address);
+        awaitNavigation();
     }
 
     /** Submits {@code text} to the search form of the section. */
     void searchSection(String sectionName, String text) {
         clickLink(sectionName);
-        awaitCount("main[data-key='%s']".formatted(page.evaluate("location.hash")), 1);
         fillField("Home", text);
         clickButton("Search");
     }
@@ -132,11 +137,18 @@ final class ConsoleTab implements AutoCloseable {
         });
     }
 
-    /** Waits until the element that {@code selector} names contains each of {@code expectedTexts}. */
+    /** Waits until {@code selector} names one element, which contains each of {@code expectedTexts}. */
     void awaitText(String selector, String... expectedTexts) {
         for (String expected : expectedTexts) {
-            PlaywrightAssertions.assertThat(page.locator(selector)).containsText(expected);
+            // Unlike the overload for one string, this one keeps waiting while several elements match.
+            PlaywrightAssertions.assertThat(page.locator(selector)).hasText(new Pattern[] {createPattern(expected)});
         }
+    }
+
+    /** Returns a pattern for {@code text} with any white space. JavaScript lacks the syntax of {@link Pattern#quote}. */
+    private static Pattern createPattern(String text) {
+        return Pattern.compile(
+                text.strip().replaceAll("[.*+?^${}()|\\[\\]\\\\]", "\\\\$0").replaceAll("[\\s\\h]+", "\\\\s+"));
     }
 
     void awaitCount(String selector, int expectedCount) {
