@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readingIntervalS the deployment's interval grid, in seconds
  * @param settings overrides of each subsystem's defaults, by section name
+ * @param topologyVersion that of the {@link Topology} from which the regions and nodes derive, or 0
  */
 public record ClusterConfig(
         int formatVersion,
@@ -34,7 +36,8 @@ public record ClusterConfig(
         List<RegionConfig> regions,
         List<NodeConfig> nodes,
         Map<String, JsonNode> settings,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorConfig> connectors) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConnectorConfig> connectors,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int topologyVersion) {
     public static final int FORMAT_VERSION = 1;
     /** The site of the center's nodes. */
     public static final String CENTER = CenterState.CENTER_SITE;
@@ -80,7 +83,7 @@ public record ClusterConfig(
             List<RegionConfig> regions,
             List<NodeConfig> nodes,
             Map<String, JsonNode> settings) {
-        this(formatVersion, readingIntervalS, regions, nodes, settings, List.of());
+        this(formatVersion, readingIntervalS, regions, nodes, settings, List.of(), 0);
     }
 
     @JsonIgnore
@@ -116,10 +119,12 @@ public record ClusterConfig(
         }
     }
 
+    public Optional<NodeConfig> findNode(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
     public NodeConfig getNode(String id) {
-        return nodes.stream()
-                .filter(node -> node.id().equals(id))
-                .findFirst()
+        return findNode(id)
                 .orElseThrow(
                         () -> new InvalidInputException("unknown node '" + id + "'; expected one of " + getNodeIds()));
     }
@@ -156,15 +161,34 @@ public record ClusterConfig(
     public ClusterConfig withSettings(String section, Object value) {
         Map<String, JsonNode> newSettings = new TreeMap<>(settings);
         newSettings.put(section, Mappers.JSON.valueToTree(value));
-        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, newSettings, connectors);
+        return new ClusterConfig(
+                formatVersion, readingIntervalS, regions, nodes, newSettings, connectors, topologyVersion);
     }
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-        return new ClusterConfig(formatVersion, readingIntervalS, regions, newNodes, settings, connectors);
+        return new ClusterConfig(
+                formatVersion, readingIntervalS, regions, newNodes, settings, connectors, topologyVersion);
     }
 
     public ClusterConfig withConnectors(List<ConnectorConfig> newConnectors) {
-        return new ClusterConfig(formatVersion, readingIntervalS, regions, nodes, settings, newConnectors);
+        return new ClusterConfig(
+                formatVersion, readingIntervalS, regions, nodes, settings, newConnectors, topologyVersion);
+    }
+
+    public ClusterConfig withTopology(Topology topology) {
+        return new ClusterConfig(
+                formatVersion,
+                readingIntervalS,
+                topology.regions(),
+                topology.nodes(),
+                settings,
+                connectors,
+                topology.version());
+    }
+
+    @JsonIgnore
+    public Topology getTopology() {
+        return new Topology(topologyVersion, regions, nodes);
     }
 
     /** Returns a copy in which each site's nodes are assigned to {@code zones} in turn, or this if that is empty. */

@@ -25,7 +25,8 @@ public final class ScenarioSettings {
                         config.regions(),
                         config.nodes(),
                         config.settings(),
-                        config.connectors())
+                        config.connectors(),
+                        config.topologyVersion())
                 .withZones(scenario.cluster().listZones());
         try {
             for (Map.Entry<String, JsonNode> section :
