@@ -1,0 +1,84 @@
+package io.gridshed.connector.api;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** A cell in memory, for the tests of adapters. Listeners and futures run on the caller's thread. Thread-safe. */
+public final class FakeCellLink implements CellLink {
+    private static final long TIME_UNCERTAINTY_MILLIS = 1000;
+
+    private final LongSupplier regionClock;
+    private final Map<String, FakeDevice> devices = new ConcurrentHashMap<>();
+    private final List<Consumer<DeviceProfile>> subscribers = new CopyOnWriteArrayList<>();
+    private volatile boolean isAvailable = true;
+
+    public FakeCellLink(LongSupplier regionClock) {
+        this.regionClock = regionClock;
+    }
+
+    public FakeDevice enrollDevice(DeviceProfile profile, String password) {
+        var device = new FakeDevice(this, profile, password);
+        devices.put(profile.deviceId(), device);
+        subscribers.forEach(subscriber -> subscriber.accept(profile));
+        return device;
+    }
+
+    /** While the cell is unavailable, requests fail and no curtailment may be sent. */
+    public void setAvailable(boolean newIsAvailable) {
+        isAvailable = newIsAvailable;
+        devices.values().forEach(FakeDevice::notifyListener);
+    }
+
+    @Override
+    public CompletableFuture<Optional<DeviceProfile>> authenticateDevice(String deviceId, String password) {
+        return answerRequest(() -> Optional.ofNullable(devices.get(deviceId))
+                .filter(device -> device.hasPassword(password))
+                .map(FakeDevice::getProfile));
+    }
+
+    @Override
+    public void subscribeToEnrollments(Consumer<DeviceProfile> consumer) {
+        subscribers.add(consumer);
+        devices.values().forEach(device -> consumer.accept(device.getProfile()));
+    }
+
+    @Override
+    public AttachedDevice attachDevice(DeviceProfile profile, DeviceListener listener) {
+        FakeDevice device = devices.get(profile.deviceId());
+        device.attachListener(listener);
+        return device;
+    }
+
+    @Override
+    public CompletableFuture<Void> refreshDirectives(Collection<AttachedDevice> attachedDevices) {
+        return answerRequest(() -> null);
+    }
+
+    @Override
+    public Optional<TimeBounds> findRegionTime() {
+        long nowMillis = getNowMillis();
+        return Optional.of(new TimeBounds(nowMillis - TIME_UNCERTAINTY_MILLIS, nowMillis + TIME_UNCERTAINTY_MILLIS));
+    }
+
+    long getNowMillis() {
+        return regionClock.getAsLong();
+    }
+
+    boolean isAvailable() {
+        return isAvailable;
+    }
+
+    <T> CompletableFuture<T> answerRequest(Supplier<T> answer) {
+        return isAvailable
+                ? CompletableFuture.completedFuture(answer.get())
+                : CompletableFuture.failedFuture(new CellUnavailableException("isAvailable=false"));
+    }
+}

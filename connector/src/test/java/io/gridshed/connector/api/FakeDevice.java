@@ -1,0 +1,121 @@
+package io.gridshed.connector.api;
+
+import io.gridshed.protocol.message.Reading;
+import io.gridshed.protocol.message.SequenceNumber;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A device of a {@link FakeCellLink}, with all that its adapters have reported. Its attachments share this object. */
+public final class FakeDevice implements AttachedDevice {
+    public final List<Directive> confirmedDirectives = new CopyOnWriteArrayList<>();
+
+    /** Every stored reading, with its repetitions. */
+    public final List<Reading> readings = new CopyOnWriteArrayList<>();
+
+    public volatile MeterRegister register;
+    public volatile Integer powerWatts;
+    public volatile boolean isCurtailing;
+    public volatile boolean isReachable;
+    public volatile boolean isOptedOut;
+
+    private final FakeCellLink link;
+    private final DeviceProfile profile;
+    private final String password;
+    private volatile Directive directive = Directive.createRelease(new SequenceNumber(1, 1), "");
+    private volatile DeviceListener listener;
+
+    FakeDevice(FakeCellLink link, DeviceProfile profile, String password) {
+        this.link = link;
+        this.profile = profile;
+        this.password = password;
+    }
+
+    public void setDirective(Directive newDirective) {
+        directive = newDirective;
+        notifyListener();
+    }
+
+    public void removeDevice() {
+        directive = Directive.createRelease(directive.sequenceNumber(), "");
+        listener.handleRemoval(this);
+    }
+
+    @Override
+    public DeviceProfile getProfile() {
+        return profile;
+    }
+
+    @Override
+    public Optional<Directive> findDirective() {
+        return findLastDirective().filter(last -> link.isAvailable() || !last.isCurtailment());
+    }
+
+    @Override
+    public Optional<Directive> findLastDirective() {
+        Directive last = directive;
+        return Optional.of(
+                last.endMillis() > link.getNowMillis()
+                        ? last
+                        : Directive.createRelease(last.sequenceNumber(), last.eventId()));
+    }
+
+    @Override
+    public void confirmDirective(Directive confirmed) {
+        confirmedDirectives.add(confirmed);
+    }
+
+    @Override
+    public void reportPower(int newPowerWatts, boolean newIsCurtailing, long ageMillis) {
+        powerWatts = newPowerWatts;
+        isCurtailing = newIsCurtailing;
+    }
+
+    @Override
+    public void setReachable(boolean newIsReachable) {
+        isReachable = newIsReachable;
+    }
+
+    @Override
+    public void setOptedOut(boolean newIsOptedOut) {
+        isOptedOut = newIsOptedOut;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> storeReadings(List<Reading> newReadings, MeterRegister newRegister) {
+        return link.answerRequest(() -> {
+            readings.addAll(newReadings);
+            if (newRegister != null && (register == null || newRegister.boundaryMillis() > register.boundaryMillis())) {
+                register = newRegister;
+            }
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Optional<MeterRegister>> loadRegister() {
+        return link.answerRequest(() -> Optional.ofNullable(register));
+    }
+
+    @Override
+    public void detachDevice() {
+        isReachable = false;
+    }
+
+    boolean hasPassword(String candidate) {
+        return password.equals(candidate);
+    }
+
+    void attachListener(DeviceListener newListener) {
+        listener = newListener;
+        isReachable = true;
+        notifyListener();
+    }
+
+    void notifyListener() {
+        if (listener != null) {
+            listener.handleDirectiveChange(this);
+        }
+    }
+}
