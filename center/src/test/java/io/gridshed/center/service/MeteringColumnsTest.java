@@ -47,7 +47,7 @@ class MeteringColumnsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             d,estimated,,, | is not one of [metered, runtime, none]
-            d,,3600,,      | must be from 0 to 900 seconds
+            d,,7200,,      | must be from 0 to 5400 seconds
             d,,,8,         | export is negative
             d,,,0,         | must be below 0 for a battery
             d,,,,24000     | at most 1000 kW

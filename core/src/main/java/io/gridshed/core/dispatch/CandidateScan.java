@@ -4,7 +4,6 @@ import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.selection.Presence;
-import io.gridshed.protocol.message.MeteringKind;
 import java.util.IntSummaryStatistics;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -14,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param candidates eligible or used by another unfinished event, with a qualified meter and a recent report
  * @param useCounts by how many unfinished events each candidate was used
  * @param eligibleCount the devices that would be candidates if all had such a meter and report
- * @param unreportedCount those of them that have a meter, but no recent report
+ * @param unreportedCount those of them that have no recent report
  * @param power of the committed presence that the scan read
  */
 record CandidateScan(
@@ -52,7 +51,6 @@ record CandidateScan(
         Presence presence = state.getCandidateTable().presence();
         RoaringBitmap candidates = presence.filterMeasurable(eligible);
         IntSummaryStatistics unreportedWatts = RoaringBitmap.andNot(eligible, presence.reportingDevices()).stream()
-                .filter(deviceIndex -> state.getRegistry().getMeteringKind(deviceIndex) != MeteringKind.NONE)
                 .map(state.getRegistry()::getRatedWatts)
                 .summaryStatistics();
         return new CandidateScan(

@@ -1,7 +1,5 @@
 package io.gridshed.core.dispatch;
 
-import static io.gridshed.core.selection.SurveyCells.CELLS_PER_CLASS;
-
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
@@ -9,7 +7,6 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.SurveyCells;
-import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -87,7 +84,8 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
             var design = EventDesign.newBuilder().setSurveyMillis(scan.timeMillis());
             var stratumCodes = new byte[deviceCounts.length];
             for (int classIndex = 0; classIndex < SurveyCells.CLASS_COUNT; classIndex++) {
-                int[] classCells = IntStream.range(classIndex * CELLS_PER_CLASS, (classIndex + 1) * CELLS_PER_CLASS)
+                int[] classCells = IntStream.range(
+                                SurveyCells.toCell(classIndex, 0, 0), SurveyCells.toCell(classIndex + 1, 0, 0))
                         .filter(cell -> deviceCounts[cell] > 0)
                         .toArray();
                 if (sumCells(deviceCounts, classCells) < minimum.deviceCount()
@@ -154,8 +152,8 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
                     IntStream.of(cells).map(SurveyCells::getSizeLevel).summaryStatistics();
             double deviceCount = sumCells(deviceCounts, cells);
             return StratumDesign.newBuilder()
-                    .setDeviceType(DeviceType.ALL.get(classIndex / 2).name())
-                    .setIsEstimated(classIndex % 2 == 1)
+                    .setDeviceType(SurveyCells.getDeviceType(classIndex).name())
+                    .setIsEstimated(SurveyCells.isEstimated(classIndex))
                     .setFirstCell(SurveyCells.toCell(classIndex, usageLevels.getMin(), sizeLevels.getMin()))
                     .setLastCell(SurveyCells.toCell(classIndex, usageLevels.getMax(), sizeLevels.getMax()))
                     .setRatedWatts(IntStream.of(cells)

@@ -17,6 +17,7 @@ final class Cohorts {
     private final Moments[] reports =
             Stream.generate(Moments::new).limit(PERIOD_COUNT).toArray(Moments[]::new);
     private final int[] unreportedCounts = new int[PERIOD_COUNT];
+    private final double[] totalAgeMillis = new double[PERIOD_COUNT];
 
     /** An estimate of shed, and the variance that imputation adds to it. */
     record Shed(double watts, double variance) {}
@@ -26,18 +27,19 @@ final class Cohorts {
     }
 
     void addReport(long ageMillis, int powerWatts) {
-        reports[getPeriodIndex(ageMillis)].addValue(powerWatts);
+        reports[addAge(ageMillis)].addValue(powerWatts);
     }
 
     /** Adds a device that is in this state but has not reported its power in it recently. */
     void addUnreportedDevice(long ageMillis) {
-        unreportedCounts[getPeriodIndex(ageMillis)]++;
+        unreportedCounts[addAge(ageMillis)]++;
     }
 
     void addAggregates(List<CohortAggregate> cohorts) {
         for (CohortAggregate cohort : cohorts) {
             reports[cohort.getPeriodIndex()].addSums(cohort.getReports());
             unreportedCounts[cohort.getPeriodIndex()] += cohort.getUnreportedCount();
+            totalAgeMillis[cohort.getPeriodIndex()] += cohort.getTotalAgeMillis();
         }
     }
 
@@ -49,8 +51,20 @@ final class Cohorts {
                         .setPeriodIndex(period)
                         .setReports(reports[period].toSums())
                         .setUnreportedCount(unreportedCounts[period])
+                        .setTotalAgeMillis(totalAgeMillis[period])
                         .build())
                 .toList();
+    }
+
+    /** Returns 0 for an empty cohort. */
+    long getMeanAgeMillis(int periodIndex) {
+        return (long) (totalAgeMillis[periodIndex] / Math.max(1, countDevices(periodIndex)));
+    }
+
+    /** Makes every device of one cohort count as having reported {@code powerWatts}. */
+    void replaceReports(int periodIndex, double powerWatts) {
+        reports[periodIndex].replaceValues(countDevices(periodIndex), powerWatts);
+        unreportedCounts[periodIndex] = 0;
     }
 
     Moments getReports(int periodIndex) {
@@ -99,7 +113,10 @@ final class Cohorts {
         return pool;
     }
 
-    private int getPeriodIndex(long ageMillis) {
-        return Math.clamp(ageMillis / periodMillis, 0, PERIOD_COUNT - 1);
+    /** Returns the index of the device's cohort. */
+    private int addAge(long ageMillis) {
+        int periodIndex = Math.clamp(ageMillis / periodMillis, 0, PERIOD_COUNT - 1);
+        totalAgeMillis[periodIndex] += (double) ageMillis;
+        return periodIndex;
     }
 }

@@ -4,8 +4,8 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.Partition;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.MeteringKind;
 import java.util.function.IntPredicate;
 
 /**
@@ -39,8 +39,8 @@ record DeviceReports(
      * Returns the device's newest measurement, with its power clamped to the enrolled range. Both arms are clamped
      * alike: discarding such reports would depend on treatment, because a curtailed faulty meter reads a valid 0.
      *
-     * @return {@link PowerMeasurement#UNKNOWN} if the device has no meter, or reported no power within the timeout plus
-     *     its refresh interval
+     * @return {@link PowerMeasurement#UNKNOWN} if the device reported no power within the timeout plus its refresh
+     *     interval. The power of a device without a meter has no meaning.
      */
     long getMeasurement(int deviceIndex) {
         long measurement = observations.getMeasurement(deviceIndex);
@@ -58,20 +58,30 @@ record DeviceReports(
         return isUsable(deviceIndex, observations.getMeasurement(deviceIndex));
     }
 
+    /** Returns the age of a reporting device's power. If the device does not state it, it is half of the refresh interval. */
+    long getPowerAgeMillis(int deviceIndex) {
+        long timeMillis = observations.getPowerTimeMillis(deviceIndex);
+        return timeMillis == DeviceObservations.NONE
+                ? 500L * registry.getRefreshSeconds(deviceIndex)
+                : nowMillis - timeMillis;
+    }
+
     private long clampPower(int deviceIndex, long measurement) {
         int powerWatts = registry.getMeterRange(deviceIndex).clampWatts(PowerMeasurement.getPowerWatts(measurement));
         return PowerMeasurement.replacePower(measurement, powerWatts);
     }
 
     private boolean isUsable(int deviceIndex, long measurement) {
-        if (measurement == PowerMeasurement.UNKNOWN || registry.getMeteringKind(deviceIndex) == MeteringKind.NONE) {
-            return false;
-        }
-        return !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis);
+        return measurement != PowerMeasurement.UNKNOWN
+                && !isOverdue(deviceIndex, PowerMeasurement.getTimeMillis(measurement) + timeoutMillis);
     }
 
+    /** A late device that states the age of its power repeats that power at every keepalive. */
     private boolean isOverdue(int deviceIndex, long dueMillis) {
-        return nowMillis > dueMillis && nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex);
+        return nowMillis > dueMillis
+                && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
+                        || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
+                                && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
     }
 
     /**

@@ -36,8 +36,8 @@ final class EventSampler {
     List<StratumSample> sampleStrata(RoaringBitmap selectedByOthers) {
         Strata strata = index.getStrata();
         List<StratumSampler> samplers = IntStream.range(0, strata.getStratumCount())
-                .mapToObj(
-                        i -> new StratumSampler(strata.getDeviceType(i), reports, this::getLeaseExpiryMillis, settings))
+                .mapToObj(i -> new StratumSampler(
+                        strata.getDeviceType(i), strata.getTelemetry(i), reports, this::getLeaseExpiryMillis, settings))
                 .toList();
         BitSet assigned = index.toSlots(event.assignedDevices());
         BitSet selected = index.toSlots(event.selectedDevices());

@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.LateRatio;
 import io.gridshed.core.plan.TypeModel;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.region.RegionEvent;
@@ -18,7 +19,8 @@ final class FleetModel {
     /** The first round relies on the gain alone, so the gain must be this precise. */
     private static final double MAXIMUM_GAIN_ERROR = 0.15;
 
-    // Both are indexed by device type.
+    // These are indexed by device type.
+    private final double[] lateRatios = new double[DeviceType.ALL.size()];
     private final List<TypeModel> typeModels = new ArrayList<>();
     private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
 
@@ -42,6 +44,12 @@ final class FleetModel {
                     traces,
                     settings.previewInterval().toMillis(),
                     previous == null ? null : previous.getTypeModel(type)));
+            lateRatios[type.ordinal()] = states.stream()
+                    .flatMap(state -> state.getLateRatiosList().stream())
+                    .filter(ratio -> ratio.getDeviceType().equals(type.name()))
+                    .mapToDouble(LateRatio::getRatio)
+                    .findFirst()
+                    .orElse(1);
             settlingCurves.add(states.stream()
                     .flatMap(state -> state.getSettlingList().stream())
                     .filter(settling -> settling.getDeviceType().equals(type.name()))
@@ -56,6 +64,11 @@ final class FleetModel {
 
     TypeModel getTypeModel(DeviceType type) {
         return typeModels.get(type.ordinal());
+    }
+
+    /** Returns the newest precise {@link LateCalibration#ratio}, or 1. */
+    double getLateRatio(DeviceType type) {
+        return lateRatios[type.ordinal()];
     }
 
     /** Returns the newest response to additions that was observed for the whole response timeout. */

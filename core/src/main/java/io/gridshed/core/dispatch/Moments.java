@@ -15,6 +15,13 @@ final class Moments {
         sumOfSquares += value * value;
     }
 
+    /** Makes this the sample of {@code valueCount} times {@code value}. */
+    void replaceValues(long valueCount, double value) {
+        count = valueCount;
+        sum = (double) valueCount * value;
+        sumOfSquares = sum * value;
+    }
+
     void addMoments(Moments other) {
         count += other.count;
         sum += other.sum;

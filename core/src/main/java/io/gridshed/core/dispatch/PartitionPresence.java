@@ -7,6 +7,7 @@ import io.gridshed.core.observation.proto.PresenceQuery;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.selection.Presence;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
 import java.util.BitSet;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -99,6 +100,7 @@ final class PartitionPresence {
     private boolean isUncurtailedThermostat(int deviceIndex, long measurement) {
         return measurement != PowerMeasurement.UNKNOWN
                 && !PowerMeasurement.isCurtailed(measurement)
-                && state.getRegistry().getDeviceType(deviceIndex) == DeviceType.THERMOSTAT;
+                && state.getRegistry().getDeviceType(deviceIndex) == DeviceType.THERMOSTAT
+                && state.getRegistry().getMeteringKind(deviceIndex) != MeteringKind.NONE;
     }
 }

@@ -3,6 +3,8 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.selection.SurveyCells;
+import io.gridshed.core.selection.Telemetry;
+import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.Arrays;
@@ -24,8 +26,11 @@ final class PowerRatios {
 
     /** Returns the ratio of the cell's class and size level or, if the profile has none, of its class. */
     double getRatio(int cell) {
-        return ratiosByCell.getOrDefault(
-                SurveyCells.clearUsageLevel(cell), getClassRatio(SurveyCells.getClassIndex(cell)));
+        int classIndex = SurveyCells.getClassIndex(cell);
+        if (SurveyCells.getTelemetry(classIndex) == Telemetry.NONE) {
+            return getTypeRatio(SurveyCells.getDeviceType(classIndex));
+        }
+        return ratiosByCell.getOrDefault(SurveyCells.clearUsageLevel(cell), getClassRatio(classIndex));
     }
 
     /** Returns whether {@code older} misstates the controllable power of these classes by over {@code fraction} of it. */
@@ -34,6 +39,19 @@ final class PowerRatios {
                 .mapToDouble(i -> Math.abs(getClassRatio(i) - older.getClassRatio(i)) * ratedWattsByClass[i])
                 .sum();
         return errorWatts > fraction * Arrays.stream(controllableWattsByClass).sum();
+    }
+
+    /** Returns the ratio of the type's measured devices or, without any, the type's assumed duty. */
+    private double getTypeRatio(DeviceType type) {
+        double ratedWatts = 0;
+        double controllableWatts = 0;
+        for (int i = 0; i < SurveyCells.CLASS_COUNT; i++) {
+            if (SurveyCells.getDeviceType(i) == type && SurveyCells.getTelemetry(i) != Telemetry.NONE) {
+                ratedWatts += ratedWattsByClass[i];
+                controllableWatts += controllableWattsByClass[i];
+            }
+        }
+        return ratedWatts == 0 ? StratumResponse.getMinimumDutyFraction(type) : controllableWatts / ratedWatts;
     }
 
     private double getClassRatio(int classIndex) {

@@ -32,13 +32,18 @@ public final class ReboundMeter {
     }
 
     /** Returns the entry with the present measurement. It waits for the other nodes. */
-    public static RoundEntry measureRebound(
-            RegionObservations observations, RegionEvent event, long nowMillis, DispatchSettings settings) {
+    static RoundEntry measureRebound(
+            RegionObservations observations,
+            RegionEvent event,
+            FleetModel model,
+            long nowMillis,
+            DispatchSettings settings) {
         var index = new EventIndex(event.design(), Strata.fromDesign(event.design()));
         Strata strata = index.getStrata();
         List<StratumSample> samples = EventSample.combinePartitions(
                         event, strata, observations.sampleEvent(event, nowMillis), settings)
                 .strata();
+        var _ = OpenLoopStrata.imputeReports(event, index, samples, model, nowMillis, settings);
         // Later events may take the selected devices, or the controls, which are no longer held out.
         int comparedCount = samples.stream()
                 .filter(StratumSample::hasControls)
@@ -56,7 +61,9 @@ public final class ReboundMeter {
                 .setSilentFraction(computeSilentFraction(samples))
                 .setEstimatedWatts(known.estimatedWatts())
                 .setStandardErrorWatts(known.standardErrorWatts())
-                .setUnobservedWatts(Math.abs(known.pendingWatts()) + known.silentWatts())
+                .setUnobservedWatts(Math.abs(known.pendingWatts())
+                        + known.silentWatts()
+                        + OpenLoopStrata.computeMarginWatts(samples))
                 .setSettlingWatts(known.pendingWatts()));
         RegionState state = observations.state();
         RoaringBitmap curtailed = Bitmaps.filterBitmap(

@@ -139,7 +139,10 @@ final class RoundControl {
                 .setEstimatedWatts((1 - silentFraction) * estimate.estimatedWatts())
                 .setSettlingWatts(controller.getSettlingWatts())
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
-                .setUnobservedWatts(controller.getUnreportedWatts() + computeHiddenWatts() + silentWatts)
+                .setUnobservedWatts(controller.getUnreportedWatts()
+                        + computeHiddenWatts()
+                        + OpenLoopStrata.computeMarginWatts(inputs.samples())
+                        + silentWatts)
                 .setCapacityWatts(capacityWatts)
                 .setPausedWatts(decision.getYieldWatts(inputs.pools().paused()))
                 .setShortfallWatts(Math.max(0, event.getSpec().getTargetWatts() - deliverableWatts));

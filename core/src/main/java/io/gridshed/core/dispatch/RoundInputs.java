@@ -28,7 +28,8 @@ record RoundInputs(
         ControllerState learnedState,
         RoaringBitmap withdrawn,
         boolean hasDeadMeters,
-        double hiddenRatio) {
+        double hiddenRatio,
+        OpenLoopStrata openLoop) {
     /** Returns the nominal load of the selected devices that have reached their duration limit, or are replaced now. */
     double sumRotatedWatts(long nowMillis) {
         if (samples.isEmpty()) {

@@ -17,6 +17,7 @@ import io.gridshed.core.selection.RoundBasis;
 import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.core.selection.RoundExpander;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -207,7 +208,13 @@ public final class RoundPlanner {
                         nowMillis,
                         settings));
         inputs.selection().describeSelection(event, added, round);
+        inputs.openLoop().describePredictions(round);
         return round.build();
+    }
+
+    /** Returns the present measurement of an event that has stopped running. It waits for the other nodes. */
+    public RoundEntry measureRebound(RegionEvent event, long nowMillis) {
+        return ReboundMeter.measureRebound(observations, event, getModel(nowMillis), nowMillis, settings);
     }
 
     private RoundInputs surveyInputs(RegionEvent event, long nowMillis, long orderKey) {
@@ -237,7 +244,8 @@ public final class RoundPlanner {
                         .build(),
                 new RoaringBitmap(),
                 /* hasDeadMeters= */ false,
-                /* hiddenRatio= */ 0);
+                /* hiddenRatio= */ 0,
+                new OpenLoopStrata(Map.of()));
     }
 
     private RoundInputs measureInputs(RegionEvent event, long nowMillis) {
@@ -248,6 +256,7 @@ public final class RoundPlanner {
         var history = new AssignmentHistory(event, index, settings);
         EventSample eventSample = EventSample.combinePartitions(event, index.getStrata(), partitions, settings);
         List<StratumSample> samples = eventSample.strata();
+        var openLoop = OpenLoopStrata.imputeReports(event, index, samples, getModel(nowMillis), nowMillis, settings);
         long elapsedMillis = nowMillis - history.getInitialBeginMillis();
         double elapsedHours =
                 (double) Math.max(0, elapsedMillis) / settings.previewInterval().toMillis();
@@ -286,7 +295,8 @@ public final class RoundPlanner {
                 canReplace && estimate.isPresent() ? overdue : new RoaringBitmap(),
                 eventSample.hasDeadMeters(),
                 ThermostatActivity.computeHiddenRatio(
-                        partitions, index.getStrata(), observations.local().getDevicesWithHistory()));
+                        partitions, index.getStrata(), observations.local().getDevicesWithHistory()),
+                openLoop);
     }
 
     private static double sumWatts(

@@ -7,7 +7,7 @@ import java.util.Optional;
  * An event's live shed: for each stratum, what the treated arm would draw at the control arm's mean, less what it draws.
  *
  * @param shedWatts the shed as of the reports, which are {@code reportAgeSeconds} old on average
- * @param estimatedWatts the part of {@code shedWatts} from strata without power meters
+ * @param estimatedWatts the part of {@code shedWatts} from strata without prompt power meters
  * @param silentWatts the part of {@code shedWatts} that presumes that silent and uncovered devices shed as the others do
  * @param pendingWatts the expected effect of the commands that devices have not confirmed or begun yet
  * @param departedWatts the expected loss from devices that left since the last round without its command
@@ -81,7 +81,8 @@ record ShedEstimate(
             double comparedCount = sample.treatedCount - sample.pendingAdditionCount;
             variance += controls.getVariance() * comparedCount * (1 + comparedCount / controls.getCount())
                     + curtailed.variance()
-                    + released.variance();
+                    + released.variance()
+                    + sample.predictionVariance;
         }
         if (reportingCount < MINIMUM_REPORTING_FRACTION * treatedCount
                 || uncoveredCount > MAXIMUM_UNCOVERED_FRACTION * (coveredCount + uncoveredCount)) {

@@ -7,6 +7,8 @@ import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.StratumCodes;
+import io.gridshed.core.selection.SurveyCells;
+import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -87,7 +89,12 @@ public final class Strata {
                 && stratumIndex >= design.getLateSurveys(0).getFirstStratumIndex();
     }
 
-    /** Returns whether the members report runtime only. */
+    public Telemetry getTelemetry(int stratumIndex) {
+        return SurveyCells.getTelemetry(
+                SurveyCells.getClassIndex(design.getStrata(stratumIndex).getFirstCell()));
+    }
+
+    /** See {@link SurveyCells#isEstimated}. */
     public boolean isEstimated(int stratumIndex) {
         return design.getStrata(stratumIndex).getIsEstimated();
     }

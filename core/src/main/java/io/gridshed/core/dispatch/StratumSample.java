@@ -11,6 +11,8 @@ final class StratumSample {
     /** The weight of the survey in the controllable power, in controls. It matters only where controls are few. */
     private static final double SURVEY_WEIGHT = 10;
 
+    private static final long POWER_AGE_STEP_MILLIS = 60_000;
+
     final Moments controlPower = new Moments();
     final Moments controllablePower = new Moments();
     final Cohorts curtailed;
@@ -28,6 +30,17 @@ final class StratumSample {
     final Moments deviatingPower = new Moments();
 
     final Moments reportAgeMillis = new Moments();
+
+    /** The reporting treated devices by the age of their power. Only a stratum that reports late has any. */
+    final Cohorts powerAges = new Cohorts(POWER_AGE_STEP_MILLIS);
+
+    /** {@link OpenLoopStrata} sets these three: the sampling variance of the predicted shed, and its systematic standard error. */
+    double predictionVariance;
+
+    double predictionErrorWatts;
+
+    /** Whether the predicted shed rests mostly on the learned response, and so is no evidence about it. */
+    boolean isModelled;
 
     int treatedCount;
     int reportingTreatedCount;
@@ -94,6 +107,7 @@ final class StratumSample {
         released.addAggregates(other.getReleasedCohortsList());
         settlingAdditions.addAggregates(other.getSettlingAdditionsList());
         settlingReleases.addAggregates(other.getSettlingReleasesList());
+        powerAges.addAggregates(other.getPowerAgesList());
         treatedCount += other.getTreatedCount();
         reportingTreatedCount += other.getReportingTreatedCount();
         curtailedCount += other.getCurtailedCount();
@@ -121,6 +135,7 @@ final class StratumSample {
                 .addAllReleasedCohorts(released.toAggregates())
                 .addAllSettlingAdditions(settlingAdditions.toAggregates())
                 .addAllSettlingReleases(settlingReleases.toAggregates())
+                .addAllPowerAges(powerAges.toAggregates())
                 .setTreatedCount(treatedCount)
                 .setReportingTreatedCount(reportingTreatedCount)
                 .setCurtailedCount(curtailedCount)

@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.proto.AssignmentCause;
+import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
 
 /** Classifies the devices of one stratum by their reports, and adds each to a {@link StratumSample}. */
@@ -24,14 +25,21 @@ final class StratumSampler {
 
     private final StratumSample sample;
     private final DeviceType type;
+    private final Telemetry telemetry;
     private final DeviceReports reports;
     private final LeaseLookup leases;
     private final long roundIntervalMillis;
     private final long periodMillis;
 
-    StratumSampler(DeviceType type, DeviceReports reports, LeaseLookup leases, DispatchSettings settings) {
+    StratumSampler(
+            DeviceType type,
+            Telemetry telemetry,
+            DeviceReports reports,
+            LeaseLookup leases,
+            DispatchSettings settings) {
         sample = new StratumSample(settings);
         this.type = type;
+        this.telemetry = telemetry;
         this.reports = reports;
         this.leases = leases;
         roundIntervalMillis = settings.roundInterval().toMillis();
@@ -153,6 +161,9 @@ final class StratumSampler {
         boolean isRecent = reports.isReporting(deviceIndex);
         sample.treatedCount++;
         sample.reportingTreatedCount += isRecent ? 1 : 0;
+        if (isRecent && telemetry == Telemetry.LATE) {
+            sample.powerAges.addUnreportedDevice(reports.getPowerAgeMillis(deviceIndex));
+        }
         return isRecent;
     }
 

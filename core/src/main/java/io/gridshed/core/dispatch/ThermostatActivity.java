@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.observation.proto.ThermostatCounts;
+import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
@@ -86,9 +87,10 @@ final class ThermostatActivity {
                 / Math.max(1, Math.max(MINIMUM_VERIFIED_FRACTION * controlCount, controlCount - unverifiedCount));
     }
 
-    /** Returns a new bitmap. */
+    /** Returns a new bitmap of the thermostats that have a meter. */
     static RoaringBitmap findThermostats(Strata strata) {
         return RoaringBitmap.or(strata.streamStrata(DeviceType.THERMOSTAT)
+                .filter(i -> strata.getTelemetry(i) != Telemetry.NONE)
                 .mapToObj(strata::getMembers)
                 .iterator());
     }

@@ -32,6 +32,7 @@ record TraceRecorder(
 
     private static final double MINIMUM_COVERED_FRACTION = 0.95;
     private static final double MAXIMUM_LATE_FRACTION = 0.2;
+    private static final double MAXIMUM_MODELLED_FRACTION = 0.1;
 
     /** Returns one trace per device type of the event. */
     List<ResponseTrace> recordTraces(long nowMillis) {
@@ -109,7 +110,11 @@ record TraceRecorder(
             // connected.
             return point.setLoadErrorRatio(1);
         }
-        if (!isMeasured || controlCount < MINIMUM_CONTROL_COUNT || !coversSelectedDevices(type)) {
+        if (!isMeasured
+                || controlCount < MINIMUM_CONTROL_COUNT
+                || !coversSelectedDevices(type)
+                || sumStrata(type, i -> samples.get(i).isModelled ? samples.get(i).treatedCount : 0)
+                        > MAXIMUM_MODELLED_FRACTION * sumStrata(type, i -> samples.get(i).treatedCount)) {
             return point;
         }
         double treatedWatts =
@@ -149,7 +154,9 @@ record TraceRecorder(
         double controlCount = (double) Math.max(1, sample.controlPower.getCount());
         double deviceVariance = sample.controlPower.getVariance()
                 + Math.pow(getDesign(stratumIndex).getRatedWatts(), 2) / controlCount;
-        return deviceVariance * sample.treatedCount * (1 + sample.treatedCount / controlCount);
+        return deviceVariance * sample.treatedCount * (1 + sample.treatedCount / controlCount)
+                + sample.predictionVariance
+                + Math.pow(sample.predictionErrorWatts, 2);
     }
 
     private double getControlWatts(int stratumIndex) {

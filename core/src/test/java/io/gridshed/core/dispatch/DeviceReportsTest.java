@@ -8,7 +8,6 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
-import io.gridshed.protocol.message.MeteringKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,10 +48,15 @@ class DeviceReportsTest {
     }
 
     @Test
-    void treatsTheZeroOfAnUnmeteredDeviceAsUnknown() {
-        var device = DeviceRecord.newBuilder().setMeteringKind(MeteringKind.NONE.ordinal());
+    void requiresKeepalivesOfALateDeviceThatStatesTheAgeOfItsPower() {
+        DeviceReports reports = createReports(DeviceRecord.newBuilder().setRefreshSeconds(900), 1000, 61);
+        assertThat(reports.isReporting(0)).isTrue();
+        assertThat(reports.getPowerAgeMillis(0)).isEqualTo(450_000);
 
-        assertThat(createReports(device, 0, 0).getMeasurement(0)).isEqualTo(PowerMeasurement.UNKNOWN);
+        reports.observations().recordPowerTime(0, REPORT_MILLIS - 600_000);
+
+        assertThat(reports.isReporting(0)).isFalse();
+        assertThat(reports.getPowerAgeMillis(0)).isEqualTo(661_000);
     }
 
     private static DeviceReports createReports(DeviceRecord.Builder device, int powerWatts, int ageSeconds) {

@@ -149,8 +149,7 @@ class EventPlanTest {
         cancelled.selectedDevices().forEach((int deviceIndex) -> region.reportPower(deviceIndex, RATED_WATTS + 500));
         assertThat(ReboundMeter.isMeasurementDue(cancelled, region.nowMillis, DispatchSettings.DEFAULT))
                 .isTrue();
-        RoundEntry entry = ReboundMeter.measureRebound(
-                region.readObservations(), cancelled, region.nowMillis, DispatchSettings.DEFAULT);
+        RoundEntry entry = region.planner.measureRebound(cancelled, region.nowMillis);
         region.applyRound(entry);
 
         assertThat(findCurrentWatts(0)).contains(-20 * 500.0);

@@ -265,9 +265,10 @@ class SelectionTest {
         region.dispatchEvent(region.createSpec("E1", 100, ROUTINE));
 
         Strata strata = region.getStrata("E1");
-        assertThat(strata.getCandidates()).isEqualTo(RoaringBitmap.bitmapOfRange(0, 4000));
+        assertThat(strata.getCandidates()).isEqualTo(RoaringBitmap.bitmapOfRange(0, 4100));
         assertThat(IntStream.range(0, strata.getStratumCount()).mapToObj(strata::isEstimated))
-                .containsExactly(false, false, true);
+                .containsExactly(false, false, true, true);
+        assertThat(strata.getMembers(3)).isEqualTo(RoaringBitmap.bitmapOfRange(4000, 4100));
         assertThat(strata.getMembers(2)).isEqualTo(RoaringBitmap.bitmapOfRange(2000, 4000));
     }
 

@@ -203,7 +203,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
             if (ReboundMeter.isMeasurementDue(listed, nowMillis, settings) && canDispatch()) {
                 RegionEvent event =
                         control.getState().findEvent(listed.getEventId()).orElse(listed);
-                log.commitRebound(ReboundMeter.measureRebound(observations, event, nowMillis, settings));
+                log.commitRebound(planner.measureRebound(event, nowMillis));
             }
         }
     }

@@ -17,6 +17,9 @@ final class LoopDevice {
     int startCount;
     long curtailedMillis;
 
+    @Nullable
+    LoopCloud cloud;
+
     private @Nullable DesiredState curtailment;
     private long endMillis;
     private long timeMillis;
@@ -42,12 +45,21 @@ final class LoopDevice {
         advanceTo(nowMillis);
     }
 
+    void meterInterval(long nowMillis) {
+        if (cloud != null) {
+            advanceTo(nowMillis);
+            cloud.meterInterval(appliance, nowMillis);
+        }
+    }
+
     void advanceTo(long nowMillis) {
         if (curtailment != null) {
             long beginMillis = Math.max(timeMillis, curtailment.notBeforeMillis());
             if (!isCurtailed && !isOptedOut && beginMillis <= nowMillis && beginMillis < endMillis) {
                 advanceAppliance(beginMillis);
-                appliance.startCurtailment((Action.Curtailment) curtailment.action(), curtailment.comfortLimit());
+                if (cloud == null || cloud.isResponsive) {
+                    appliance.startCurtailment((Action.Curtailment) curtailment.action(), curtailment.comfortLimit());
+                }
                 isCurtailed = true;
                 startCount++;
             }

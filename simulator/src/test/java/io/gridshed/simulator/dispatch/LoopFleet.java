@@ -20,7 +20,8 @@ record LoopFleet(
         Map<DeviceType, DeviceTypeSettings> deviceTypes,
         BehaviorSettings behavior,
         MeterSettings meters,
-        double zeroThermostatFraction) {
+        double zeroThermostatFraction,
+        LoopCloud.Mix clouds) {
     private static final Map<DeviceType, DeviceTypeSettings> PEAK_EVENT_TYPES = Map.of(
             DeviceType.THERMOSTAT, new DeviceTypeSettings(0.55, 1.6, 0.32, 0.1, 1.0),
             DeviceType.WATER_HEATER, new DeviceTypeSettings(0.30, 4.0, 4.0, 0.1, 0.08),
@@ -76,6 +77,19 @@ record LoopFleet(
 
     LoopFleet(LoadModel loadModel, Map<DeviceType, DeviceTypeSettings> deviceTypes, BehaviorSettings behavior) {
         this(loadModel, deviceTypes, behavior, MeterSettings.EXACT, 0);
+    }
+
+    LoopFleet(
+            LoadModel loadModel,
+            Map<DeviceType, DeviceTypeSettings> deviceTypes,
+            BehaviorSettings behavior,
+            MeterSettings meters,
+            double zeroThermostatFraction) {
+        this(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, LoopCloud.Mix.NONE);
+    }
+
+    LoopFleet withClouds(LoopCloud.Mix mix) {
+        return new LoopFleet(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, mix);
     }
 
     ApplianceModel createModel(long seed, long originMillis) {

@@ -23,6 +23,7 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EnrollDevices;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalOptOutEntry;
@@ -194,6 +195,9 @@ final class LoopRegion {
             device.appliance = model.createAppliance(
                     firstDeviceNumber + deviceIndex, state.getRegistry().getDeviceType(deviceIndex), name);
             device.startCount = 0;
+            if (device.cloud != null) {
+                device.cloud.clearIntervals();
+            }
             device.curtailedMillis = 0;
             if (device.isOptedOut) {
                 setOptOut(deviceIndex, false);
@@ -215,6 +219,9 @@ final class LoopRegion {
         // A node surveys the meters at its start, with or without history.
         observations.setDisqualifiedDevices(disqualifiedDevices);
         nowMillis += 1000;
+        if (nowMillis % LoopCloud.INTERVAL_MILLIS == 0) {
+            devices.forEach(device -> device.meterInterval(nowMillis));
+        }
         RoaringBitmap pushed = undeliveredDevices;
         undeliveredDevices = new RoaringBitmap();
         pushed.or(requireNonNullElseGet(overridingDevicesBySecond.remove(nowMillis / 1000), RoaringBitmap::new));
@@ -241,8 +248,7 @@ final class LoopRegion {
                 }
                 applyRound(planner.planRound(event, nowMillis, random.nextLong()));
             } else if (ReboundMeter.isMeasurementDue(event, nowMillis, settings)) {
-                applyEntry(createEntry()
-                        .setRound(ReboundMeter.measureRebound(readObservations(), event, nowMillis, settings)));
+                applyEntry(createEntry().setRound(planner.measureRebound(event, nowMillis)));
             }
         }
     }
@@ -275,7 +281,11 @@ final class LoopRegion {
             device.advanceTo(nowMillis);
         }
         if (!isDeliveryStalled && state.getShadows().getIndex(deviceIndex) > device.appliedIndex) {
-            device.applyState(state.getShadows().getDesiredState(deviceIndex), nowMillis);
+            if (device.cloud == null || device.cloud.isCommandDue(nowMillis, random)) {
+                device.applyState(state.getShadows().getDesiredState(deviceIndex), nowMillis);
+            } else {
+                undeliveredDevices.add(deviceIndex);
+            }
         }
         long horizonMillis = nowMillis + KEEPALIVE_SECONDS * 1000L;
         long overrideMillis = device.appliance.findOverrideMillis(horizonMillis);
@@ -292,6 +302,11 @@ final class LoopRegion {
                         isBattery,
                         nowMillis,
                         Math.round(86_400_000 / fleet.behavior().timeFactor()));
+        if (device.cloud != null) {
+            long endMillis = device.cloud.getPublishedEndMillis(nowMillis);
+            powerWatts = device.cloud.getIntervalWatts(device.appliance, endMillis);
+            observations.recordPowerTime(deviceIndex, endMillis - LoopCloud.INTERVAL_MILLIS / 2);
+        }
         observations.recordContact(deviceIndex, nowMillis);
         observations.recordConfirmation(deviceIndex, device.appliedIndex);
         observations.recordMeasurement(
@@ -314,8 +329,9 @@ final class LoopRegion {
                             && RandomStream.drawUniform(seed, deviceNumber, "zero meter")
                                     < fleet.zeroThermostatFraction());
             devices.add(device);
-            batch.addDevices(model.createRecord(deviceNumber, type, name)
-                    .setDeviceId("d" + deviceNumber)
+            DeviceRecord.Builder record = model.createRecord(deviceNumber, type, name);
+            device.cloud = fleet.clouds().enrollDevice(record, seed, deviceNumber);
+            batch.addDevices(record.setDeviceId("d" + deviceNumber)
                     .setFeeder("f" + deviceNumber % FEEDER_COUNT)
                     .setProgram(PROGRAM));
             if (batch.getDevicesCount() == ENROLLMENT_BATCH_SIZE || devices.size() == deviceCount) {
