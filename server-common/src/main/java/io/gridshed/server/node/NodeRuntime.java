@@ -5,8 +5,10 @@ import io.gridshed.archive.ObjectStore;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TaskThreads;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +26,9 @@ public interface NodeRuntime extends TaskThreads {
     ObjectStore openArchiveStore(NodeContext context) throws IOException;
 
     ArchiveLimits getArchiveLimits();
+
+    /** See {@link RecordStorage#createOnDisk}. */
+    RecordStorage createRecordStorage(Path directory);
 
     /** Stops a node whose state is wrong, or whose log has failed. */
     void haltNode(Throwable cause);

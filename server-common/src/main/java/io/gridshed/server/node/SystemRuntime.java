@@ -6,8 +6,10 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.raft.RaftLog;
 import io.gridshed.server.archive.ArchiveLocations;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -50,6 +52,11 @@ final class SystemRuntime implements NodeRuntime {
     @Override
     public ObjectStore openArchiveStore(NodeContext context) throws IOException {
         return ArchiveLocations.openStore(context.config(), context.secrets());
+    }
+
+    @Override
+    public RecordStorage createRecordStorage(Path directory) {
+        return RecordStorage.createOnDisk(directory, this::haltNode);
     }
 
     @Override

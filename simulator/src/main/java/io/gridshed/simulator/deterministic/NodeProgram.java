@@ -18,6 +18,7 @@ import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedLog;
@@ -27,6 +28,7 @@ import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -126,6 +128,11 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
     @Override
     public final ObjectStore openArchiveStore(NodeContext context) {
         return cluster.getArchive().connectProcess(process);
+    }
+
+    @Override
+    public final RecordStorage createRecordStorage(Path directory) {
+        return SimulatedDatabase.createStorage(directory);
     }
 
     @Override

@@ -1,0 +1,46 @@
+package io.gridshed.core.store;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.core.store.proto.KeyValue;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps every entry in the heap. */
+public final class MemoryRecordStore implements RecordStore {
+    private final NavigableMap<byte[], byte[]> entries = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    @Override
+    public byte @Nullable [] findValue(byte[] key) {
+        return entries.get(key);
+    }
+
+    @Override
+    public void writeValue(byte[] key, byte @Nullable [] value) {
+        if (value == null) {
+            entries.remove(key);
+        } else {
+            entries.put(key, value);
+        }
+    }
+
+    @Override
+    public Iterator<Map.Entry<byte[], byte[]>> readRange(byte[] startKey, byte[] endKey, boolean isDescending) {
+        NavigableMap<byte[], byte[]> range = entries.subMap(startKey, true, endKey, false);
+        return (isDescending ? range.descendingMap() : range).entrySet().iterator();
+    }
+
+    @Override
+    public Stream<KeyValue> captureEntries() {
+        return List.copyOf(entries.entrySet()).stream()
+                .map(entry -> KeyValue.newBuilder()
+                        .setKey(UnsafeByteOperations.unsafeWrap(entry.getKey()))
+                        .setValue(UnsafeByteOperations.unsafeWrap(entry.getValue()))
+                        .build());
+    }
+}

@@ -1,0 +1,72 @@
+package io.gridshed.core.store;
+
+/** The tables of all record stores, each with its key and value. A prefix is the first byte of a stored key, and is never reused. */
+public enum TableId {
+    // A region's control state.
+    /** No key: {@code SealedTotals}. */
+    SEALED_TOTALS(1),
+    /** Event identifier: {@code SealedEventKey}. */
+    SEALED_EVENT_KEYS(2),
+    /** Event number: {@code StoredEvent}. */
+    SEALED_EVENTS(3),
+    /** Event number: {@code StoredEvent}, reduced by {@code EventProjection}. */
+    SEALED_EVENT_SUMMARIES(4),
+    /** End time, event number: {@code SealedEventKey}. */
+    SEALED_EVENTS_BY_END(5),
+    /** Device page, end time, event number: {@code SealedEventPage}. */
+    SEALED_EVENT_PAGES(6),
+    /** Event number: {@code ControllerState}, if it has traces. */
+    SEALED_CONTROLLER_STATES(7),
+    /** Sequence: {@code LocalAuditRecord}. */
+    LOCAL_AUDIT_RECORDS(8),
+    /** Request identifier: sequence. */
+    LOCAL_AUDIT_SEQUENCES(9),
+    /** Restriction identifier: the same. */
+    REMOVED_RESTRICTION_IDS(10),
+    /** Event identifier: the bitmap of the devices that had opted out of the finished event. */
+    ENDED_OPT_OUTS(11),
+    /** Event identifier: {@code ScopeRecord}. */
+    SCOPE_RECORDS(12),
+
+    // The center's state.
+    /** Request identifier: {@code Decision}. */
+    DECISIONS(32),
+    /** Sequence: {@code AuditRecord}. */
+    AUDIT_RECORDS(33),
+    /** Time, site and request identifier of a region's action, or the name of the restore action: sequence. */
+    AUDIT_SEQUENCES(34),
+    /** Event number: {@code EventRecord} of a final event. */
+    FINAL_EVENTS(35),
+    /** Event identifier: event number. */
+    FINAL_EVENT_NUMBERS(36),
+    /** Hard end, event number: event identifier. */
+    FINAL_EVENTS_BY_END(37),
+    /** Restriction number: {@code RestrictionRecord}. */
+    RESTRICTIONS(38),
+    /** Restriction identifier: restriction number. */
+    RESTRICTION_NUMBERS(39),
+    /** Expiry time, restriction number: restriction number. */
+    EXPIRED_RESTRICTIONS(40),
+    /** Restriction number: restriction identifier. */
+    REMOVED_RESTRICTIONS(41),
+    /** Sequence: {@code EventVersionEntry}. In a region's result state, attempt identifier: {@code StoredVersion}. */
+    RESULT_VERSIONS(42),
+    /** Event identifier: {@code VersionChain}. Also in a region's result state. */
+    RESULT_CHAINS(43),
+    /** Object number: {@code OpenAdrObject} of an event that is over. */
+    OPENADR_EVENTS(44),
+    /** Object identifier: object number. */
+    OPENADR_EVENT_NUMBERS(45),
+
+    // A region's result state.
+    /** Attempt identifier, part index: the part's content. */
+    RESULT_PARTS(64),
+    /** Event identifier: the highest sequence of a change of method. */
+    METHOD_CHANGE_SEQUENCES(65);
+
+    final byte prefix;
+
+    TableId(int prefix) {
+        this.prefix = (byte) prefix;
+    }
+}

@@ -1,0 +1,38 @@
+package io.gridshed.server.store;
+
+import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** See {@link RecordStorage#IN_MEMORY}. */
+final class MemoryRecordStorage implements RecordStorage {
+    @Override
+    public RecordStore createStore() {
+        return new MemoryRecordStore();
+    }
+
+    @Override
+    public RecordStore restoreStore(Path snapshotDirectory) throws IOException {
+        var store = new MemoryRecordStore();
+        Path workingDirectory = snapshotDirectory.resolveSibling(snapshotDirectory.getFileName() + "-records");
+        try (RecordStorage source = RecordStorage.createOnDisk(workingDirectory, _ -> {})) {
+            source.restoreStore(snapshotDirectory)
+                    .readRange(new byte[] {0}, new byte[] {-1}, /* isDescending= */ false)
+                    .forEachRemaining(entry -> store.writeValue(entry.getKey(), entry.getValue()));
+        } finally {
+            DurableFiles.deleteTree(workingDirectory);
+        }
+        return store;
+    }
+
+    @Override
+    public StateMachine.Snapshot captureSnapshot() {
+        return _ -> {};
+    }
+
+    @Override
+    public void close() {}
+}
