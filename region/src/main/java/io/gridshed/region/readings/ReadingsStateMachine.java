@@ -53,6 +53,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final RetentionPins pins;
     private final ChangeIndex changes;
     private final ReadingOutbox outbox = new ReadingOutbox();
+    private final RegisterTable registers = new RegisterTable();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
     public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, ResultState results, RetentionPins pins) {
@@ -90,6 +91,9 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
             case RESULT -> {
                 return results.applyEntry(index, entry.getResult()).toByteArray();
             }
+            case REGISTERS -> {
+                return registers.mergeBatch(entry.getRegisters()).toByteArray();
+            }
             case COMMAND_NOT_SET -> throw new IllegalStateException("Readings log index=" + index + " has no command");
         }
         return NO_RESULT;
@@ -105,7 +109,9 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         changes.writeTo(state);
         Snapshot storeSnapshot = store.captureSnapshot();
         Snapshot resultsSnapshot = results.captureSnapshot();
+        RegisterTable capturedRegisters = registers.copyTable();
         return directory -> {
+            state.clearRegisters().addAllRegisters(capturedRegisters.listRegisters());
             Files.write(directory.resolve(STATE_FILE), state.build().toByteArray());
             storeSnapshot.writeTo(Files.createDirectory(directory.resolve(STORE_DIRECTORY)));
             resultsSnapshot.writeTo(Files.createDirectory(directory.resolve(RESULTS_DIRECTORY)));
@@ -126,6 +132,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         }
         // Expiry becomes visible before the files go, and result versions only after their readings.
         changes.restoreState(state);
+        registers.restoreRegisters(state.getRegistersList());
         outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
             correctionsByRequestId.clear();

@@ -6,10 +6,12 @@ import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
@@ -85,6 +87,10 @@ public final class RegionReadings implements AutoCloseable {
 
     public ReadingSink getSink() {
         return uploads.routingSink();
+    }
+
+    public RegisterStore createRegisterStore() {
+        return new LogRegisterStore(entry -> log.appendEntry(entry).thenApply(AppliedEntry::result));
     }
 
     public ReadingSource getSource() {

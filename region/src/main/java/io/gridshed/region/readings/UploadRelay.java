@@ -2,6 +2,7 @@ package io.gridshed.region.readings;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.server.node.NodeContext;
@@ -39,6 +40,10 @@ public final class UploadRelay implements AutoCloseable {
         return sink;
     }
 
+    public RegisterStore createRegisterStore() {
+        return new LogRegisterStore(this::relayEntry);
+    }
+
     @Override
     public void close() {
         tasks.close();
@@ -51,7 +56,7 @@ public final class UploadRelay implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<?> relayEntry(byte[] entry) {
+    private CompletableFuture<byte[]> relayEntry(byte[] entry) {
         var request = RelayRequest.newBuilder()
                 .setEntry(UnsafeByteOperations.unsafeWrap(entry))
                 .build();
@@ -60,6 +65,9 @@ public final class UploadRelay implements AutoCloseable {
                         HEDGE_DELAY,
                         channel ->
                                 UploadRelayServiceGrpc.newBlockingStub(channel).relayEntry(request))
-                .thenAccept(reply -> outboxSizeBytes = reply.getOutboxSizeBytes());
+                .thenApply(reply -> {
+                    outboxSizeBytes = reply.getOutboxSizeBytes();
+                    return reply.getResult().toByteArray();
+                });
     }
 }

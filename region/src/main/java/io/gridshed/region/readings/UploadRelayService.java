@@ -1,5 +1,6 @@
 package io.gridshed.region.readings;
 
+import com.google.protobuf.ByteString;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
@@ -25,12 +26,12 @@ final class UploadRelayService extends UploadRelayServiceGrpc.UploadRelayService
             if (!log.getStatus().isReady()) {
                 throw new LogUnavailableException("This node has not caught up with the readings log");
             }
+            var reply = RelayReply.newBuilder();
             if (!request.getEntry().isEmpty()) {
-                log.appendEntry(request.getEntry().toByteArray()).join();
+                reply.setResult(ByteString.copyFrom(
+                        log.appendEntry(request.getEntry().toByteArray()).join().result()));
             }
-            return RelayReply.newBuilder()
-                    .setOutboxSizeBytes(outbox.getSizeBytes())
-                    .build();
+            return reply.setOutboxSizeBytes(outbox.getSizeBytes()).build();
         });
     }
 }
