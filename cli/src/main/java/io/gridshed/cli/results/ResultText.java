@@ -118,7 +118,7 @@ public final class ResultText {
             LostPeriod period = region.lostPeriod();
             if (period != null) {
                 sentences.add(
-                        "region=%s lost the commands from %s to %s in a rebuild or restore, so any shed of that period is not credited."
+                        "region=%s may have lost commands for the time from %s to %s in a rebuild or restore. Any shed under those commands is not credited."
                                 .formatted(
                                         region.region(),
                                         formatLocalTime(period.start(), region),

@@ -62,7 +62,9 @@ class ResultRecoveryTest extends OneRegionFixture {
         north.addReadings(ResultCluster.createReadings());
 
         assertThat(cluster.runResultsCommand("request", "E1").getSuccessfulOutput())
-                .contains("Shed 4.000 kWh", "lost the commands from 2026-08-14T16:00:00Z to 2026-08-14T17:00:00Z");
+                .contains(
+                        "Shed 4.000 kWh",
+                        "lost commands for the time from 2026-08-14T16:00:00Z to 2026-08-14T17:15:00Z");
         assertThat(createStatement("2026-08-01", "2026-09-01").omissions())
                 .extracting(Omission::cause)
                 .contains(Cause.COMMANDS_LOST);

@@ -92,6 +92,14 @@ final class PeriodEditor {
                         .setStartByMillis(renewal.getStartByMillis()));
     }
 
+    /** Extends the present periods as far as a lost cell can have renewed them before this entry. A ramp is never renewed. */
+    void coverLostRenewals() {
+        addCohorts(
+                current,
+                removeDevices(current, EventPeriods.uniteDevices(current), period -> period.getRampStartMillis() == 0),
+                period -> period.setLeaseStartMillis(timeMillis));
+    }
+
     void markInterrupted(RoaringBitmap commanded) {
         interrupted.or(commanded);
     }

@@ -95,7 +95,7 @@ public final class RegionStateMachine implements RegionState {
 
     /**
      * Turns a restored state into that of a new cell, which has no identifier or epoch and dispatches nothing until it has
-     * been rebuilt. The events that have begun are cancelled as of the last entry, because their later rounds are lost.
+     * been rebuilt. {@link RestoredEvents} says what becomes of its events.
      *
      * @param logIndex above the last index. The new log continues after it.
      */
@@ -105,24 +105,15 @@ public final class RegionStateMachine implements RegionState {
 
     /** @param completeMillis a time up to which the state has every entry */
     public void detachFromCell(long logIndex, long completeMillis) {
-        long gapStartMillis = Math.max(completeMillis, getLoggedTimeMillis());
-        data.headerStore.addLogGap(
-                LogGap.newBuilder().setPrecedingLogIndex(logIndex - 1).setStartMillis(gapStartMillis));
-        List<String> eventIds = data.events.getUnfinishedEvents().stream()
-                .map(TrackedEvent::event)
-                .filter(event -> RestoredEvents.hasBegun(event, gapStartMillis))
-                .map(RegionEvent::getEventId)
-                .toList();
-        LocalAction.Builder cancel =
-                createCancelOfAllEvents(logIndex, "restore", "The cell was restored", eventIds).toBuilder();
-        cancel.getCancelBuilder().clearIsForAllEvents();
+        data.headerStore.addLogGap(LogGap.newBuilder()
+                .setPrecedingLogIndex(logIndex - 1)
+                .setStartMillis(Math.max(completeMillis, getLoggedTimeMillis())));
         data.headerStore.clearIdentity();
-        if (!eventIds.isEmpty()) {
-            ControlResult result = applyEntry(
-                    logIndex,
-                    createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
-            checkState(result.getRejection() == Rejection.REJECTION_NONE, "Cannot cancel: %s", result.getDetail());
-        }
+    }
+
+    /** Returns the events that the rebuild of this restored cell will cancel. */
+    public List<String> listInterruptedEventIds() {
+        return RestoredEvents.listInterruptedEventIds(data);
     }
 
     private ControlResult resetTime(EntryContext context, ControlEntry entry) {
@@ -162,7 +153,7 @@ public final class RegionStateMachine implements RegionState {
         return (!isTimeUnconfirmed
                         && (currentData.restrictions.isEndDue(timeMillis)
                                 || currentData.programs.isSeasonDue(timeMillis)))
-                || currentData.events.getUnfinishedEvents().stream()
+                || RestoredEvents.listAdvancingEvents(currentData).stream()
                         .anyMatch(tracked -> EventLifecycle.isWorkDue(tracked, timeMillis));
     }
 
@@ -453,8 +444,7 @@ public final class RegionStateMachine implements RegionState {
             data.programs.startDueSeasons(context);
         }
         var lifecycle = new EventLifecycle(data, context);
-        data.events
-                .getUnfinishedEvents()
+        RestoredEvents.listAdvancingEvents(data)
                 .forEach(tracked -> lifecycle.advanceEvent(tracked, advance.getIsElapsedTimeInDoubt()));
     }
 

@@ -135,9 +135,7 @@ final class RegistryChangeApplier {
             data.headerStore.startRebuild();
         }
         if (data.getHeader().getIsRestored()) {
-            // Each device gets a release when the center names it, so a scheduled event must select its devices again.
-            data.events.releaseFromAllEvents(
-                    data.devices.findOwnedDevices(_ -> true), AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, context);
+            new RestoredEvents(data, context).releaseAssignedDevices(request.getEpoch());
         } else if (request.getIsRebuild()) {
             // The devices may hold commands from entries that this log has lost. The new epoch supersedes them all.
             EntryContext rebuild = context.withEpoch(request.getEpoch());
@@ -152,6 +150,7 @@ final class RegistryChangeApplier {
     private void finishRebuild(FinishRebuild request) {
         if (data.getHeader().getIsRestored()) {
             new RestoreApplier(data, context).releaseUnconfirmedDevices();
+            new RestoredEvents(data, context).cancelInterruptedEvents();
         }
         data.headerStore.closeLogGaps(context.timeMillis());
         data.headerStore.finishRebuild(request);

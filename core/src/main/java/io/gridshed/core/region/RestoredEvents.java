@@ -1,15 +1,86 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAction;
+import io.gridshed.core.region.proto.LocalCancel;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RestoreEvents;
+import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Brings the events of a restored or empty cell to the center's newest revisions, before the cell dispatches. */
+/**
+ * Takes the events of a restored or empty cell through its rebuild.
+ *
+ * <p>Devices follow the lost cell's commands until the rebuild has finished. So the restore itself changes no event, and nothing is dated
+ * earlier than its entry.
+ */
 record RestoredEvents(RegionData data, EntryContext context) {
-    /** Returns whether a restore at {@code timeMillis} cancels the unfinished {@code event}, because its later commands are lost. */
-    static boolean hasBegun(RegionEvent event, long timeMillis) {
-        return event.getPhase() != EventPhase.EVENT_PHASE_PAUSED
-                && (!event.isRunning() || CommandTimes.getPlannedBeginMillis(event) <= timeMillis);
+    /** Returns the events that advance with time. Those of a restored cell wait, because it can deliver no command. */
+    static List<TrackedEvent> listAdvancingEvents(RegionData data) {
+        return data.getHeader().getIsRestored() ? List.of() : data.events.getUnfinishedEvents();
+    }
+
+    /** Returns the unfinished events that had begun before an open gap of the log, and whose later rounds are thus lost. */
+    static List<String> listInterruptedEventIds(RegionData data) {
+        return data.events.getUnfinishedEvents().stream()
+                .map(TrackedEvent::event)
+                .filter(event -> data.getHeader().getLogGapsList().stream()
+                        .anyMatch(gap -> gap.getEndMillis() == 0 && hadBegun(event, gap)))
+                .map(RegionEvent::getEventId)
+                .toList();
+    }
+
+    private static boolean hadBegun(RegionEvent event, LogGap gap) {
+        return event.findAsOf(gap.getPrecedingLogIndex())
+                .filter(archived -> archived.getPhase() != EventPhase.EVENT_PHASE_PAUSED
+                        && (!archived.isRunning()
+                                || CommandTimes.getPlannedBeginMillis(archived) <= gap.getStartMillis()))
+                .isPresent();
+    }
+
+    /**
+     * Ends every assignment when a restored cell gets {@code epoch}, so a scheduled event selects its devices again. The shadows keep
+     * epoch 0 until the center names their devices.
+     */
+    void releaseAssignedDevices(long epoch) {
+        EntryContext rebuild = context.withEpoch(epoch);
+        for (TrackedEvent tracked : data.events.getUnfinishedEvents()) {
+            RoaringBitmap assigned = tracked.event().assignedDevices();
+            TrackedEvent released = tracked;
+            if (!assigned.isEmpty()) {
+                data.events.commandRelease(tracked.event(), assigned, context);
+                released =
+                        EventStore.recordRelease(tracked, assigned, AssignmentCause.ASSIGNMENT_CAUSE_REBUILD, rebuild);
+            }
+            if (EventLifecycle.isWorkDue(released, context.timeMillis())) {
+                new EventLifecycle(data, rebuild).advanceEvent(released, /* isElapsedTimeInDoubt= */ false);
+            } else {
+                data.events.putEvent(released);
+            }
+            data.periods.editPeriods(
+                    tracked.event().getEventId(),
+                    context.logIndex(),
+                    context.timeMillis(),
+                    PeriodEditor::coverLostRenewals);
+        }
+    }
+
+    /** Call it in the entry that ends the rebuild, which is when devices can first receive a release. */
+    void cancelInterruptedEvents() {
+        // An earlier change of the same batch may have staged these events.
+        data.events.publishEvents();
+        List<String> eventIds = listInterruptedEventIds(data);
+        if (!eventIds.isEmpty()) {
+            var _ = new LocalActionApplier(data, context)
+                    .applyAction(LocalAction.newBuilder()
+                            .setRequestId("restore-" + context.epoch() + "-" + context.logIndex())
+                            .setPrincipal("restore")
+                            .setReason("The cell was restored")
+                            .setCancel(LocalCancel.newBuilder().addAllEventIds(eventIds))
+                            .build());
+        }
     }
 
     void restoreEvents(RestoreEvents change) {

@@ -2,5 +2,5 @@ package io.gridshed.core.results;
 
 import java.time.Instant;
 
-/** A part of an event's planned period whose commands a rebuild or restore has lost. No result credits its shed. */
+/** A part of an event's planned period in which devices may have followed commands that are lost. Only the surviving commands earn credit. */
 public record LostPeriod(Instant start, Instant end) {}

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -63,21 +64,24 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
         return intervals;
     }
 
-    /** Streams the windows of the lost versions, whose days must not serve as baseline days. */
-    public Stream<EventWindow> streamWindows() {
-        return creditedPeriods.stream()
-                .map(period -> new EventWindow(
-                        period.getStartMillis(),
-                        period.getStartMillis(),
-                        period.getEndMillis(),
-                        period.getEndMillis()));
+    /** Streams the windows of the lost versions and the lost periods of {@code events}, whose days must not serve as baseline days. */
+    public Stream<EventWindow> streamWindows(List<RegionEvent> events) {
+        return Stream.concat(
+                creditedPeriods.stream().map(period -> createWindow(period.getStartMillis(), period.getEndMillis())),
+                events.stream()
+                        .flatMap(event -> Stream.ofNullable(findLostPeriod(event)))
+                        .map(period -> createWindow(
+                                period.start().toEpochMilli(), period.end().toEpochMilli())));
+    }
+
+    private static EventWindow createWindow(long startMillis, long endMillis) {
+        return new EventWindow(startMillis, startMillis, endMillis, endMillis);
     }
 
     /** Returns the part of the event's planned period whose commands are lost, or null if there is none. */
     public @Nullable LostPeriod findLostPeriod(RegionEvent event) {
-        if (!earlier.containsPlannedPeriods(event.getEventId()) && !earlier.containsListedPeriods(event.getEventId())) {
-            return null;
-        }
+        boolean wasKnownAtRebuild =
+                earlier.containsPlannedPeriods(event.getEventId()) || earlier.containsListedPeriods(event.getEventId());
         TimePeriod planned = earlier.getPlannedPeriodsOrDefault(
                 event.getEventId(),
                 TimePeriod.newBuilder()
@@ -90,15 +94,18 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
                     .filter(revision -> revision.logIndex() <= gap.getPrecedingLogIndex()
                             && revision.timeMillis() <= gap.getStartMillis())
                     .toList();
-            if (kept.isEmpty() || kept.getLast().isOpen()) {
-                // A restore cancels a running event at the last logged time, which may precede the gap.
+            if (kept.isEmpty() ? wasKnownAtRebuild : kept.getLast().isOpen()) {
+                // A restore by an earlier release cancelled a running event at the last logged time, which may precede
+                // the gap.
                 long startMillis = Math.max(
                         Math.min(planned.getStartMillis(), event.getSpec().getStartMillis()),
                         event.getCancelMillis() == 0
                                 ? gap.getStartMillis()
                                 : Math.min(gap.getStartMillis(), event.getCancelMillis()));
+                // An offline device keeps a lost command until its lease ends.
                 long endMillis = Math.min(
-                        Math.max(planned.getEndMillis(), event.getSpec().getEndMillis()), gap.getEndMillis());
+                        Math.max(planned.getEndMillis(), event.getSpec().getEndMillis()),
+                        gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis());
                 if (startMillis < endMillis) {
                     lost.add(Range.closedOpen(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis)));
                 }

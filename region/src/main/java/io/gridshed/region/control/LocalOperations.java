@@ -111,7 +111,8 @@ public final class LocalOperations {
                 .filter(LocalAction::hasAddRestriction)
                 .map(LocalAction::getAddRestriction);
         first.map(Restriction::getRestrictionId).ifPresent(restriction::setRestrictionId);
-        LocalAction.Builder requested = action.clone().setAddRestriction(restriction);
+        LocalAction.Builder requested =
+                action.clone().setAddRestriction(restriction.clone().clearRestrictionId());
         // A replay must equal the first attempt, although other spellings may have been enrolled or removed since.
         restriction
                 .clearHomeIds()

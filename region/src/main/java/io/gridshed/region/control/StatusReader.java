@@ -13,6 +13,7 @@ import io.gridshed.server.region.proto.RegionEventStatus;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.region.proto.RoundStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -67,6 +68,7 @@ public final class StatusReader {
         RegionHeader header = state.getHeader();
         long nowMillis = control.getRegionTimeMillis();
         DeviceCounts counts = getDeviceCounts(header.getLastCenterSequence() + state.getLastAuditSequence(), nowMillis);
+        List<String> interruptedIds = state.listInterruptedEventIds();
         return RegionStatus.newBuilder()
                 .setCellId(header.getCellId())
                 .setEpoch(header.getEpoch())
@@ -74,7 +76,7 @@ public final class StatusReader {
                 .setIsRestored(header.getIsRestored())
                 .setConflictsWithArchive(control.conflictsWithArchive())
                 .putAllRunningEventRevisions(state.getEvents().stream()
-                        .filter(RegionEvent::isOpen)
+                        .filter(event -> event.isOpen() && !interruptedIds.contains(event.getEventId()))
                         .collect(Collectors.toMap(
                                 RegionEvent::getEventId,
                                 event -> event.getSpec().getRevision())))

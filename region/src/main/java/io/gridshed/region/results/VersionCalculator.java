@@ -28,8 +28,17 @@ import org.jspecify.annotations.Nullable;
 final class VersionCalculator implements AutoCloseable {
     private static final int WORKER_NICE_INCREMENT = 15;
 
-    /** An ended event and those that may share its devices, as of {@code controlIndex}. */
-    record ControlCut(long controlIndex, RegionEvent event, List<RegionEvent> otherEvents, LostResults lost) {
+    /**
+     * An ended event and those that may share its devices, as of {@code controlIndex}.
+     *
+     * @param lostWindows when devices may have followed the lost commands of other events
+     */
+    record ControlCut(
+            long controlIndex,
+            RegionEvent event,
+            List<RegionEvent> otherEvents,
+            LostResults lost,
+            List<EventWindow> lostWindows) {
         @Nullable
         LostPeriod findLostPeriod() {
             return lost.findLostPeriod(event);
@@ -65,12 +74,17 @@ final class VersionCalculator implements AutoCloseable {
                 .toList();
         RegionEvent event = findEndedEvent(events, eventId);
         List<RegionEvent> otherEvents = events.stream()
-                .filter(other -> !other.getEventId().equals(eventId)
-                        && !other.selectedDevices().isEmpty())
+                .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
-
+        LostResults lost = LostResults.findLostResults(control.getState(), isVersionLost);
         return new ControlCut(
-                controlIndex, event, otherEvents, LostResults.findLostResults(control.getState(), isVersionLost));
+                controlIndex,
+                event,
+                otherEvents.stream()
+                        .filter(other -> !other.selectedDevices().isEmpty())
+                        .toList(),
+                lost,
+                lost.streamWindows(otherEvents).toList());
     }
 
     /** @param pageConsumer receives the pages in order, on the calling thread */
@@ -130,7 +144,7 @@ final class VersionCalculator implements AutoCloseable {
                         .toEpochMilli();
         List<LocalDate> eventDays = Stream.concat(
                         cut.otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
-                        cut.lost.streamWindows())
+                        cut.lostWindows.stream())
                 .flatMap(other -> other.listDates(region.timeZone()).stream())
                 .filter(date -> isInLookBack(date, eventDate) && (crossesMidnight || !date.equals(eventDate)))
                 .toList();

@@ -16,6 +16,7 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
@@ -123,6 +124,25 @@ class LocalExemptionKeyTest {
 
         assertThatThrownBy(() -> exemptHome(control, "h9")).hasMessageContaining("has no home_id=h9");
         assertThatThrownBy(() -> exemptHome(control, "H9")).hasMessageContaining("different request");
+    }
+
+    @Test
+    void replaysARefusedExemptionAfterARestore() {
+        clock.applySamples(List.of(), 0);
+        clock.applySamples(List.of(), 0);
+        ControlLog control = createCell("cell");
+        assertThatThrownBy(() -> exemptHome(control, "h9")).hasMessageContaining("has no home_id=h9");
+
+        control.getState().detachFromCell(control.getState().getAppliedIndex() + 1);
+        control.initializeCell("restored-cell").join();
+        control.applyRegistryChange(createEpochChange("restored-cell")).join();
+        control.applyRegistryChange(RegistryChange.newBuilder()
+                        .setCenterSequence(2)
+                        .setFinishRebuild(FinishRebuild.getDefaultInstance())
+                        .build())
+                .join();
+
+        assertThatThrownBy(() -> exemptHome(control, "h9")).hasMessageContaining("has no home_id=h9");
     }
 
     @Test

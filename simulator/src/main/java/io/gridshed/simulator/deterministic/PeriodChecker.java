@@ -3,11 +3,14 @@ package io.gridshed.simulator.deterministic;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.LogGap;
+import io.gridshed.core.results.EventWindow;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.util.HashMap;
@@ -48,10 +51,12 @@ final class PeriodChecker {
 
     /** Checks the curtailments that no lost log entry can have caused. Call it at the end, when the periods are shortest. */
     void checkCurtailments() {
-        long completeFromMillis = listStates().stream()
+        RangeSet<Long> incompleteMillis = TreeRangeSet.create();
+        listStates().stream()
                 .flatMap(state -> state.getLogGaps().stream())
-                .mapToLong(gap -> gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis())
-                .reduce(0, Math::max);
+                .forEach(gap -> incompleteMillis.add(Range.closed(
+                        gap.getStartMillis() - CLOCK_TOLERANCE_MILLIS,
+                        gap.getEndMillis() + ControlTiming.MAX_LEASE.toMillis())));
         for (SimulatedHome home : homes) {
             String previousEventId = "";
             long previousEndMillis = 0;
@@ -59,7 +64,9 @@ final class PeriodChecker {
                     home.listCurtailments().entrySet()) {
                 long startMillis = curtailment.getKey().lowerEndpoint() / 1000;
                 long endMillis = curtailment.getKey().upperEndpoint() / 1000;
-                if (startMillis >= completeFromMillis) {
+                if (incompleteMillis.intersects(Range.closed(startMillis, endMillis))) {
+                    checkWindowAcrossRestore(home, curtailment.getValue(), Range.closed(startMillis, endMillis));
+                } else {
                     checkContainment(home, curtailment.getValue(), Range.closed(startMillis, endMillis));
                     if (previousEndMillis != 0 && !curtailment.getValue().equals(previousEventId)) {
                         checkRest(home, previousEndMillis, startMillis);
@@ -94,6 +101,41 @@ final class PeriodChecker {
                     .reportViolation(
                             "Periods: device_id=%s was curtailed for event_id=%s in time_ms=%s, outside periods=%s"
                                     .formatted(home.deviceId, eventId, curtailedMillis, periods));
+        }
+    }
+
+    /** A curtailment that began before a restored cell's gap is in its event's window during the outage, up to the archived end. */
+    private void checkWindowAcrossRestore(SimulatedHome home, String eventId, Range<Long> curtailedMillis) {
+        for (RegionStateMachine state : listStates()) {
+            RegionEvent event = state.findEvent(eventId).orElse(null);
+            if (event == null) {
+                continue;
+            }
+            int deviceIndex = state.getRegistry().findDeviceIndex(home.deviceId);
+            for (LogGap gap : state.getLogGaps()) {
+                RegionEvent archived =
+                        event.findAsOf(gap.getPrecedingLogIndex()).orElse(null);
+                if (archived == null
+                        || !archived.isRunning()
+                        || !archived.assignedDevices().contains(deviceIndex)
+                        || archived.getSpec().getStartMillis() > gap.getStartMillis()
+                        || !curtailedMillis.contains(gap.getStartMillis())) {
+                    continue;
+                }
+                long expectedEndMillis = Longs.min(
+                        curtailedMillis.upperEndpoint(),
+                        archived.getSpec().getEndMillis(),
+                        gap.getStartMillis() + SiteRecovery.MIN_OUTAGE_MICROS / 1000);
+                long windowEndMillis = EventWindow.computeWindow(event, /* intervalSeconds= */ 1)
+                        .endMillis();
+                context.observer().countCase(Coverage.CURTAILMENT_ACROSS_RESTORE);
+                if (windowEndMillis + CLOCK_TOLERANCE_MILLIS < expectedEndMillis) {
+                    context.observer()
+                            .reportViolation(
+                                    "Periods: device_id=%s was curtailed for event_id=%s in time_ms=%s, but a restore left window_end_ms=%d"
+                                            .formatted(home.deviceId, eventId, curtailedMillis, windowEndMillis));
+                }
+            }
         }
     }
 

@@ -8,7 +8,6 @@ import io.gridshed.client.operator.CenterFence;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.region.control.ControlStateMachine;
@@ -35,7 +34,7 @@ import java.util.function.Consumer;
 /** Injects faults into the archive, loses a site or the center with a region, and restores them by the documented procedure. */
 final class SiteRecovery extends RequestSource {
     /** Exceeds the delay of any message of the lost site. */
-    private static final long MIN_OUTAGE_MICROS = 7 * EventQueue.SECOND;
+    static final long MIN_OUTAGE_MICROS = 7 * EventQueue.SECOND;
 
     private final RegistryRequests registry;
     private final Set<String> lostSites = new LinkedHashSet<>();
@@ -171,11 +170,10 @@ final class SiteRecovery extends RequestSource {
             readingsArchive = replayArchive(region, LogKind.READINGS, readings);
             controlArchive = replayArchive(region, LogKind.CONTROL, control);
             state.detachFromCell(controlArchive.getRestoredIndex());
-            state.getEvents().stream().filter(RegionEvent::isCancelledLocally).forEach(event -> {
-                operator.recordPossibleChange(
-                        Description.ofEvent(OperatorRecord.CANCEL_EVENT, event.getEventId(), null));
-                model.events.addCancel(new Operation(region, context.getNowMicros()), event.getEventId());
-            });
+            for (String eventId : state.listInterruptedEventIds()) {
+                operator.recordPossibleChange(Description.ofEvent(OperatorRecord.CANCEL_EVENT, eventId, null));
+                model.events.addCancel(new Operation(region, context.getNowMicros()), eventId);
+            }
         }
         recreateLog(region, LogKind.CONTROL, controlArchive, control);
         recreateLog(region, LogKind.READINGS, readingsArchive, readings);

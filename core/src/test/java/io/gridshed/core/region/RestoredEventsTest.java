@@ -1,0 +1,109 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.END_MILLIS;
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.region.proto.FinishRebuild;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.LostPeriod;
+import io.gridshed.core.results.LostResults;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** An event has curtailed device 0 for 3 minutes when its region is lost. */
+class RestoredEventsTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long LOSS_MILLIS = START_MILLIS + 3 * MINUTE_MILLIS;
+
+    private final RegionFixture region = RegionFixture.createRegion(1, 2);
+
+    @BeforeEach
+    void restoreRegion() {
+        region.startEvent("E1", 0);
+        region.advanceTo(LOSS_MILLIS);
+        region.state.detachFromCell(region.state.getAppliedIndex() + 1);
+        region.applyEntry(entry -> entry.setInitializeCellId(RegionFixture.CELL_ID));
+    }
+
+    @Test
+    void creditsTheEventUntilDevicesCanReceiveTheirRelease() {
+        rebuildRegion(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+
+        assertThat(EventWindow.computeWindow(region.getEvent("E1"), 60).endMillis())
+                .isEqualTo(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+        assertThat(region.getEvent("E1").isCancelledLocally()).isTrue();
+        assertThat(region.getCurtailedDevices()).isEmpty();
+    }
+
+    @Test
+    void creditsAnEventThatEndedDuringTheOutageUntilItsEnd() {
+        rebuildRegion(END_MILLIS + 60 * MINUTE_MILLIS);
+
+        assertThat(EventWindow.computeWindow(region.getEvent("E1"), 60).endMillis())
+                .isEqualTo(END_MILLIS);
+        assertThat(region.getEvent("E1").getCancelMillis()).isZero();
+        assertThat(region.state.listUnfinishedEventIds()).isEmpty();
+    }
+
+    @Test
+    void cancelsTheEventAfterASecondRestoreDuringTheRebuild() {
+        region.applyChange(
+                change -> change.setSetEpoch(RegionFixture.createEpoch(2).setIsRebuild(true)));
+        region.state.detachFromCell(region.state.getAppliedIndex() + 1);
+        region.applyEntry(entry -> entry.setInitializeCellId(RegionFixture.CELL_ID));
+
+        rebuildRegion(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+
+        assertThat(region.getEvent("E1").getCancelMillis()).isEqualTo(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void extendsThePeriodByTheRenewalsThatMayBeLost() {
+        rebuildRegion(LOSS_MILLIS + 30 * MINUTE_MILLIS);
+        region.confirmStates(0);
+
+        assertThat(region.state
+                        .getLastCurtailmentEndsMillis(RoaringBitmap.bitmapOf(0))
+                        .get(0))
+                .isEqualTo(LOSS_MILLIS + 30 * MINUTE_MILLIS);
+    }
+
+    @Test
+    void endsTheLostPeriodWithTheLastLeaseThatAnOfflineDeviceCanHold() {
+        rebuildRegion(LOSS_MILLIS + 5 * MINUTE_MILLIS);
+
+        LostResults lost = LostResults.findLostResults(region.state, _ -> false);
+        assertThat(lost.findLostPeriod(region.getEvent("E1")))
+                .isEqualTo(new LostPeriod(
+                        Instant.ofEpochMilli(LOSS_MILLIS), Instant.ofEpochMilli(LOSS_MILLIS + 20 * MINUTE_MILLIS)));
+        assertThat(lost.streamWindows(List.of(region.getEvent("E1"))))
+                .extracting(EventWindow::startMillis)
+                .containsExactly(LOSS_MILLIS);
+    }
+
+    /** The center orders a device's commands by epoch. */
+    @Test
+    void recordsTheReleaseUnderTheNewEpoch() {
+        rebuildRegion(END_MILLIS + 60 * MINUTE_MILLIS);
+
+        assertThat(region.getEvent("E1").changes())
+                .extracting(AssignmentChange::epoch)
+                .containsExactly(1L, 3L);
+    }
+
+    /** The rebuild takes one minute. */
+    private void rebuildRegion(long finishMillis) {
+        region.advanceTo(finishMillis - MINUTE_MILLIS);
+        region.applyChange(
+                change -> change.setSetEpoch(RegionFixture.createEpoch(3).setIsRebuild(true)));
+        region.enrollDevices(List.of(
+                RegionFixture.createDevice(0).build(),
+                RegionFixture.createDevice(1).build()));
+        region.advanceTo(finishMillis);
+        region.applyChange(change -> change.setFinishRebuild(FinishRebuild.getDefaultInstance()));
+    }
+}
