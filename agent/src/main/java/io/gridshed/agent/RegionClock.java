@@ -6,7 +6,7 @@ package io.gridshed.agent;
  * <p>The node read its time after the request was sent and before the reply was received. So the upper bound counts
  * from the send and the lower bound from the receipt, and a delay only widens the range.
  */
-final class RegionClock {
+public final class RegionClock {
     static final long MAX_DRIFT_PPM = 1_000;
     static final long MAX_SERVER_SKEW_MILLIS = 1_000;
 
@@ -17,10 +17,27 @@ final class RegionClock {
     private long requestSentMillis;
     private long replyReceivedMillis;
 
-    void synchronizeClock(long regionTimeMillis, long requestSentMillis, long replyReceivedMillis) {
+    public void synchronizeClock(long regionTimeMillis, long requestSentMillis, long replyReceivedMillis) {
         this.regionTimeMillis = regionTimeMillis;
         this.requestSentMillis = requestSentMillis;
         this.replyReceivedMillis = replyReceivedMillis;
+    }
+
+    /** This and the next need a synchronized clock. */
+    public long getLowerBoundMillis(long nowMillis) {
+        long elapsedMillis = nowMillis - replyReceivedMillis;
+        return regionTimeMillis
+                + elapsedMillis
+                - Math.ceilDiv(elapsedMillis * MAX_DRIFT_PPM, MILLION)
+                - MAX_SERVER_SKEW_MILLIS;
+    }
+
+    public long getUpperBoundMillis(long nowMillis) {
+        long elapsedMillis = nowMillis - requestSentMillis;
+        return regionTimeMillis
+                + elapsedMillis
+                + Math.ceilDiv(elapsedMillis * MAX_DRIFT_PPM, MILLION)
+                + MAX_SERVER_SKEW_MILLIS;
     }
 
     /** Returns whether region time may have reached {@code regionMillis}. Without a bound it always may have. */

@@ -7,11 +7,11 @@ import io.gridshed.client.config.NodePort;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.link.ConnectorHub;
+import io.gridshed.gateway.mqtt.CoreBackend;
 import io.gridshed.gateway.mqtt.MqttTransport;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.gateway.shard.GatewayCore;
-import io.gridshed.gateway.shard.GatewayCounter;
-import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.udp.StartupListener;
@@ -19,9 +19,7 @@ import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -31,8 +29,10 @@ public final class Gateway implements AutoCloseable {
 
     private final MqttTransport mqttTransport;
     private final UdpTransport udpTransport;
+    private final ConnectorHub connectorHub;
 
-    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport) {
+    private Gateway(MqttTransport mqttTransport, UdpTransport udpTransport, ConnectorHub connectorHub) {
+        this.connectorHub = connectorHub;
 
         this.mqttTransport = mqttTransport;
         this.udpTransport = udpTransport;
@@ -61,16 +61,25 @@ public final class Gateway implements AutoCloseable {
                 UdpPorts.PROCESSOR_COUNT,
                 new GatewayDependencies(control, digests, readingSink, context.timeSource(), node.site(), nodeLists));
         MqttTransport mqttTransport = MqttTransport.startTransport(
-                core,
-                deviceSecret,
+                new CoreBackend(core, deviceSecret),
+                settings,
+                core.getCounters(),
                 node.getBindAddress(NodePort.MQTT),
                 secrets.getNodeCertificateFile(node.id()),
                 secrets.getNodeKeyFile(node.id()));
         UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecret, listener);
-        var gateway = new Gateway(mqttTransport, udpTransport);
+        core.getCounters().registerMetrics(context.metrics());
+        mqttTransport.registerMetrics(context.metrics());
+        Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
+                .register(context.metrics());
+        return new Gateway(
+                mqttTransport,
+                udpTransport,
+                new ConnectorHub(core, deviceSecret, () -> context.config().nodes()));
+    }
 
-        gateway.registerMetrics(context.metrics(), core.getCounters());
-        return gateway;
+    public ConnectorHub getConnectorHub() {
+        return connectorHub;
     }
 
     @Override
@@ -78,17 +87,5 @@ public final class Gateway implements AutoCloseable {
         // The UDP threads drive the core, which writes to MQTT connections.
         udpTransport.close();
         mqttTransport.close();
-    }
-
-    private void registerMetrics(MeterRegistry metrics, GatewayCounters counters) {
-        for (GatewayCounter counter : GatewayCounter.values()) {
-            FunctionCounter.builder(counter.getMetricName(), counters, source -> source.getCount(counter))
-                    .register(metrics);
-        }
-
-        Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
-                .register(metrics);
-        Gauge.builder("gridshed.gateway.mqtt.connections", mqttTransport::getConnectionCount)
-                .register(metrics);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
@@ -26,10 +27,12 @@ public interface RegionAdapters {
         return scheduler;
     }
 
-    /** Starts serving devices. */
-    void startGateway(
+    /** Starts serving devices, and returns what serves connectors. */
+    ConnectorHub startGateway(
             NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
             throws IOException;
 
-    void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException;
+    /** Serves {@code services} to nodes, and {@code connectorHub} to connectors. */
+    void startRpcServer(NodeContext context, ConnectorHub connectorHub, List<BindableService> services, Closer closer)
+            throws IOException;
 }

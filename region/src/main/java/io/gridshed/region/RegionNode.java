@@ -7,8 +7,11 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestStreams;
+import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.CellRevocations;
+import io.gridshed.region.control.EquipmentReleases;
+import io.gridshed.region.control.RegionConnectorService;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.observation.CellQueryExecutor;
@@ -100,8 +103,9 @@ public final class RegionNode {
         }
 
         services.addAll(control.createServices(adapters.startRounds(context, control, observations, closer)));
-        adapters.startGateway(context, control, digests, readingSink, closer);
-        adapters.startRpcServer(context, services, closer);
+        ConnectorHub connectorHub = adapters.startGateway(context, control, digests, readingSink, closer);
+        services.add(new RegionConnectorService(connectorHub, new EquipmentReleases(state, observations, control)));
+        adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(control.createRoutes());
         return new RunningNode.OperatorApi(

@@ -4,6 +4,8 @@ import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.gateway.Gateway;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.link.ConnectorHub;
+import io.gridshed.gateway.link.ConnectorLinkService;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.region.control.RegionControl;
 import io.gridshed.region.readings.ReadingsStorage;
@@ -13,6 +15,7 @@ import io.gridshed.server.rpc.RpcServer;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The files and sockets of a real node. */
 record SystemAdapters(StartupListener listener) implements RegionAdapters {
@@ -23,15 +26,21 @@ record SystemAdapters(StartupListener listener) implements RegionAdapters {
     }
 
     @Override
-    public void startGateway(
+    public ConnectorHub startGateway(
             NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
             throws IOException {
         Gateway gateway = Gateway.startGateway(context, control, digests, readingSink, listener);
         closer.register(gateway::close);
+        return gateway.getConnectorHub();
     }
 
     @Override
-    public void startRpcServer(NodeContext context, List<BindableService> services, Closer closer) throws IOException {
-        closer.register(RpcServer.startServer(context, services)::close);
+    public void startRpcServer(
+            NodeContext context, ConnectorHub connectorHub, List<BindableService> services, Closer closer)
+            throws IOException {
+        var link = new ConnectorLinkService(connectorHub, context);
+        closer.register(link::close);
+        closer.register(RpcServer.startServer(
+                context, Stream.concat(services.stream(), Stream.of(link)).toList())::close);
     }
 }

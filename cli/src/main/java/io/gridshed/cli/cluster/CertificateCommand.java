@@ -2,12 +2,16 @@ package io.gridshed.cli.cluster;
 
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,8 +43,15 @@ public final class CertificateCommand {
     @Command(name = "retire-authority", description = "Stop trusting the previous authority.")
     int retireAuthority(@Mixin DataDirectoryOption dataDirectory) throws IOException {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
+        ClusterConfig config = directory.readConfig();
+        ClusterSecrets secrets = directory.getSecrets();
         SecretGenerator.retireAuthority(
-                directory.getSecrets(), directory.readConfig().nodes());
+                secrets,
+                Stream.concat(
+                                config.getNodeIds().stream().map(secrets::getNodeCertificateFile),
+                                ConnectorConfig.listProcessIds(config.connectors()).stream()
+                                        .map(secrets::getConnectorCertificateFile))
+                        .toList());
         return printResult("ca.pem has only the new authority.");
     }
 

@@ -1,13 +1,18 @@
 package io.gridshed.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.ClassPath;
 import com.google.protobuf.Empty;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.gateway.link.proto.ConnectorLinkServiceGrpc;
 import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.rpc.RpcChannels;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -21,6 +26,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.protobuf.ProtoUtils;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -46,11 +52,13 @@ class RpcAccessTest {
     /** The callers that north-1 accepts, or center-1 for the services that only the center has. */
     private static final Map<String, Set<String>> EXPECTED_CALLERS = Map.ofEntries(
             Map.entry("CenterTokenService", Set.of("north-1", "south-1")),
+            Map.entry("ConnectorLinkService", Set.of("chargers-1")),
             Map.entry("DigestService", Set.of("north-1")),
             Map.entry("MeterService", Set.of("center-1")),
             Map.entry("PartitionService", Set.of("north-1")),
             Map.entry("ReadingForwardingService", Set.of("south-1")),
             Map.entry("RegionClockService", Set.of("center-1", "north-1", "south-1")),
+            Map.entry("RegionConnectorService", Set.of("center-1")),
             Map.entry("RegionControlService", Set.of("center-1")),
             Map.entry("RegionReadingsService", Set.of("center-1")),
             Map.entry("RegionResultsService", Set.of("center-1", "north-1")),
@@ -78,6 +86,25 @@ class RpcAccessTest {
         for (String nodeId : List.of("center-1", "north-1", "south-1", "west-1")) {
             CREDENTIALS.put(nodeId, createCredentials(secrets, nodeId));
         }
+        for (String processId : List.of("unlisted-1", "chargers-1")) {
+            var process = new ConnectorProcessConfig(processId, "north", "127.0.0.1", "127.0.0.1", 1);
+            SecretGenerator.issueConnectorCertificate(secrets, "chargers", process, Instant.now());
+            cluster.directory.writeConfig(cluster.config.withConnectors(
+                    List.of(new ConnectorConfig("chargers", "ocpp", null, List.of(process)))));
+            CREDENTIALS.put(
+                    processId,
+                    RpcChannels.readCredentials(
+                            secrets.getConnectorCertificateFile(processId),
+                            secrets.getConnectorKeyFile(processId),
+                            secrets.getAuthorityCertificateFile()));
+        }
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> findAcceptedCallers(
+                                "north-1",
+                                NodePort.RPC,
+                                List.of(ConnectorLinkServiceGrpc.getExchangeBatchesMethod()
+                                        .getFullMethodName()))
+                        .containsValue(Set.of("chargers-1")));
         var otherSecrets = new ClusterSecrets(directory.resolve("other"));
         SecretGenerator.generateSecrets(otherSecrets, cluster.config, Instant.now());
         CREDENTIALS.put("other authority", createCredentials(otherSecrets, "center-1"));

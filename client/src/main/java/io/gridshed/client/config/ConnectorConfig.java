@@ -4,9 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.NodeList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * A connector: the processes, in any regions, that serve the devices whose {@code connector} column is {@code name}.
@@ -18,6 +26,8 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
     public static final String MQTT_KIND = "mqtt";
     public static final String OCPP_KIND = "ocpp";
     public static final String VENDOR_CLOUD_KIND = "vendor_cloud";
+
+    private static final int MAX_LISTED_PROCESS_COUNT = 8;
 
     public ConnectorConfig {
         ClusterConfig.checkName("name", name);
@@ -55,5 +65,41 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
         return processes.stream()
                 .filter(process -> process.region().equals(region))
                 .toList();
+    }
+
+    public Optional<ConnectorProcessConfig> findProcess(String processId) {
+        return processes.stream()
+                .filter(process -> process.id().equals(processId))
+                .findFirst();
+    }
+
+    public static ConnectorConfig getByProcess(List<ConnectorConfig> connectors, String processId) {
+        return connectors.stream()
+                .filter(connector -> connector.findProcess(processId).isPresent())
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException("unknown connector process '" + processId
+                        + "'; expected one of " + listProcessIds(connectors)));
+    }
+
+    public static List<String> listProcessIds(List<ConnectorConfig> connectors) {
+        return connectors.stream()
+                .flatMap(connector -> connector.processes.stream())
+                .map(ConnectorProcessConfig::id)
+                .toList();
+    }
+
+    /**
+     * Returns the function from a device's identifier to the processes that it may dial in {@code region}, which must have one.
+     * Each list is a run of consecutive processes, so that a region may have more of them than a list can hold.
+     */
+    public Function<String, NodeList> createNodeListSelector(String region) {
+        List<NodeAddress> addresses = Lists.transform(listProcesses(region), ConnectorProcessConfig::toNodeAddress);
+        List<NodeList> lists = IntStream.range(0, addresses.size())
+                .mapToObj(first -> new NodeList(IntStream.range(first, first + MAX_LISTED_PROCESS_COUNT)
+                        .mapToObj(index -> addresses.get(index % addresses.size()))
+                        .toList()))
+                .toList();
+        return deviceId ->
+                lists.get(Hashing.consistentHash(Hashing.murmur3_128().hashUnencodedChars(deviceId), lists.size()));
     }
 }

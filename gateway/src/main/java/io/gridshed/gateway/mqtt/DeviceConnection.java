@@ -1,17 +1,14 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.gateway.shard.BacklogWorker;
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.gateway.shard.DeviceIdentity;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewaySettings;
-import io.gridshed.gateway.shard.GatewayShard;
-import io.gridshed.gateway.shard.Responder;
-import io.gridshed.protocol.message.UploadCredit;
+import io.gridshed.gateway.shard.SessionReplacements;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.mqtt.Uplink;
-import io.gridshed.protocol.payload.PayloadReader;
-import io.gridshed.protocol.wire.ByteReader;
 import io.gridshed.protocol.wire.ByteWriter;
 import io.gridshed.protocol.wire.MalformedMessageException;
 import io.netty.buffer.ByteBufUtil;
@@ -36,7 +33,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +49,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
      * @param connectionNumber counts the node's connections in the order of their acceptance
      * @param maxPacketLength the client's Maximum Packet Size
      */
-    record Login(int deviceIndex, int keyGeneration, long connectionNumber, boolean isVersion5, long maxPacketLength) {}
+    record Login(DeviceIdentity device, long connectionNumber, boolean isVersion5, long maxPacketLength) {}
 
     private final ConnectionContext shared;
     private final Channel channel;
@@ -73,7 +69,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     int getDeviceIndex() {
-        return login.deviceIndex();
+        return login.device().deviceIndex();
     }
 
     long getConnectionNumber() {
@@ -126,7 +122,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.debug("Closing the MQTT connection of deviceIndex={}", login.deviceIndex(), cause);
+        LOG.debug(
+                "Closing the MQTT connection of deviceIndex={}", login.device().deviceIndex(), cause);
         closeChannel();
     }
 
@@ -150,7 +147,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
             if (target != null) {
                 target.schedulePublication(
                         new Downlink.ErrorReport(String.valueOf(e.getMessage())),
-                        shared.clock().getDefaultWriteDeadlineNanos());
+                        shared.backend().getMonotonicNanos() + ControlTiming.DELIVERY_TIMEOUT.toNanos());
             }
         }
         if (qos == MqttQoS.AT_LEAST_ONCE) {
@@ -160,56 +157,24 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         }
     }
 
-    private void submitUplink(Uplink message) {
-        int deviceIndex = login.deviceIndex();
-        GatewayShard shard = shared.shards().getOwner(deviceIndex);
-        switch (message) {
-            case Uplink.Sync sync -> {
-                Responder responder = createResponder(
-                        reply -> new Downlink.SyncResponse(sync.requestId(), PayloadReader.readSyncReply(reply)));
-                // A device reports no round-trip time until its first reply after a boot or after its link came up.
-                shard.selectRequestQueue(deviceIndex, sync.request().roundTripMillis() == 0)
-                        .submitTask(() -> shard.handleSync(
-                                deviceIndex, login.keyGeneration(), sync.request(), shared.table(), responder));
-            }
-            case Uplink.PushResponse response ->
-                shard.getConfirmationQueue()
-                        .submitTask(() -> shard.handleConfirmation(
-                                deviceIndex,
-                                login.keyGeneration(),
-                                response.confirmation().status()));
-            case Uplink.Upload upload -> {
-                Responder responder =
-                        createResponder(reply -> new Downlink.UploadResponse(PayloadReader.readUploadReply(reply)));
-                if (upload.chunk().getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
-                    BacklogWorker worker = shared.backlogWorkers().getOwner(deviceIndex);
-                    worker.getRequestQueue()
-                            .submitTask(() ->
-                                    worker.handleUpload(deviceIndex, login.keyGeneration(), upload.chunk(), responder));
-                } else {
-                    shard.selectRequestQueue(deviceIndex, /* isUrgentHandshake= */ false)
-                            .submitTask(() ->
-                                    shard.handleUpload(deviceIndex, login.keyGeneration(), upload.chunk(), responder));
-                }
-            }
-        }
-    }
-
     /**
      * Fixes the reply's connection when the request arrives. On a later connection, a rebooted device could take the
      * reply for the answer to a newer request, and so trust an old state and an old time.
      */
-    private Responder createResponder(Function<ByteReader, Downlink> toDownlink) {
+    private void submitUplink(Uplink message) {
         DeviceConnection target = findReplyTarget();
-        return (reply, writeDeadlineNanos) -> {
-            if (target != null) {
-                target.schedulePublication(toDownlink.apply(reply.openReader()), writeDeadlineNanos);
-            }
-        };
+        shared.backend()
+                .submitUplink(
+                        login.device(),
+                        message,
+                        shared.table(),
+                        target == null ? (_, _) -> {} : target::schedulePublication);
     }
 
     private @Nullable DeviceConnection findReplyTarget() {
-        return hasSubscribed ? this : shared.table().findSubscriber(login.deviceIndex());
+        return hasSubscribed
+                ? this
+                : shared.table().findSubscriber(login.device().deviceIndex());
     }
 
     private void handleSubscribe(MqttSubscribeMessage subscribe) {
@@ -229,8 +194,8 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
                             : refusal);
         }
         if (results.contains(MqttReasonCodes.SubAck.GRANTED_QOS_0)) {
-            if (!hasSubscribed && shared.table().findSubscriber(login.deviceIndex()) != null) {
-                shared.replacements().recordReplacement(login.deviceIndex());
+            if (!hasSubscribed && shared.table().findSubscriber(login.device().deviceIndex()) != null) {
+                SessionReplacements.recordReplacement(shared.counters(), login.device()::deviceId);
             }
             hasSubscribed = true;
             shared.table().addSubscriber(this);
@@ -263,7 +228,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
         if (!filters.matchesTopic(publication.topic())) {
             return;
         }
-        if (shared.clock().getMonotonicNanos() - writeDeadlineNanos >= 0) {
+        if (shared.backend().getMonotonicNanos() - writeDeadlineNanos >= 0) {
             shared.counters().incrementCount(GatewayCounter.WRITES_DROPPED);
             return;
         }
@@ -295,7 +260,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private boolean disconnectIfRevoked() {
-        boolean isRevoked = shared.registry().getKeyGeneration(login.deviceIndex()) != login.keyGeneration();
+        boolean isRevoked = shared.backend().isRevoked(login.device());
         if (isRevoked) {
             disconnectDevice(Disconnect.NOT_AUTHORIZED);
         }
@@ -304,7 +269,7 @@ final class DeviceConnection extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** The core limits requests per device. This limit comes before the cost of parsing, and covers every packet. */
     private boolean isAboveRateLimit() {
-        long windowNumber = shared.clock().getMonotonicMillis() / (RATE_WINDOW_SECONDS * 1000);
+        long windowNumber = Math.floorDiv(shared.backend().getMonotonicNanos(), RATE_WINDOW_SECONDS * 1_000_000_000L);
         if (windowNumber != rateWindowNumber) {
             rateWindowNumber = windowNumber;
             windowPacketCount = 0;

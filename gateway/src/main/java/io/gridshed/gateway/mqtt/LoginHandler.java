@@ -1,11 +1,10 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
-import io.gridshed.gateway.shard.BarrierScheduler;
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridshed.gateway.shard.BarrierWait;
+import io.gridshed.gateway.shard.DeviceIdentity;
 import io.gridshed.gateway.shard.GatewayCounter;
-import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.server.node.ConnectionBudget;
 import io.netty.channel.Channel;
@@ -38,39 +37,25 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
 
     private static final int BARRIER_POLL_MILLIS = 50;
 
-    /** The key generations per secret that are tried for a device of another region. Each costs one HMAC. */
-    private static final int TESTED_GENERATION_COUNT = 64;
-
-    /** After a restore of the center, epochs and key generations derive from the clock, so too many generations are possible. */
-    private static final long MIN_RESTORED_EPOCH = 1L << 40;
-
     /** A client may send packets before its CONNACK. More than these during a barrier close the connection. */
     private static final int MAX_EARLY_PACKET_COUNT = 160;
 
     private static final int MAX_EARLY_BYTES = 4 * MqttTransport.MAX_PACKET_LENGTH;
 
-    private record PendingLogin(MqttConnectMessage connect, BarrierWait barrier) {}
+    private record PendingLogin(MqttConnectMessage connect, MqttBackend.LoginCheck check) {}
 
     private final ConnectionContext shared;
-    private final BarrierScheduler barriers;
     private final ConnectionBudget<Channel> budget;
-    private final byte[] deviceSecret;
     private final long connectionNumber;
     private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>(0);
     private int earlyBytes;
     private @Nullable PendingLogin pendingLogin;
     private boolean isRefused;
 
-    LoginHandler(
-            ConnectionContext shared,
-            BarrierScheduler barriers,
-            ConnectionBudget<Channel> budget,
-            byte[] deviceSecret,
-            long connectionNumber) {
+    LoginHandler(ConnectionContext shared, ConnectionBudget<Channel> budget, long connectionNumber) {
+
         this.shared = shared;
-        this.barriers = barriers;
         this.budget = budget;
-        this.deviceSecret = deviceSecret;
         this.connectionNumber = connectionNumber;
     }
 
@@ -101,8 +86,13 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         if (hasConnectPacket && earlyPackets.size() < MAX_EARLY_PACKET_COUNT && earlyBytes <= MAX_EARLY_BYTES) {
             earlyPackets.addLast(ReferenceCountUtil.retain(message));
         } else if (!hasConnectPacket && failure == null && message instanceof MqttConnectMessage connect) {
-            pendingLogin = new PendingLogin(connect, barriers.startWait());
-            decideAfterBarrier(context, connect, pendingLogin.barrier());
+            pendingLogin = new PendingLogin(
+                    connect,
+                    shared.backend()
+                            .startLogin(
+                                    requireNonNullElse(connect.payload().userName(), ""),
+                                    requireNonNullElse(connect.payload().passwordInBytes(), new byte[0])));
+            decideAfterBarrier(context, pendingLogin);
         } else {
             isRefused = true;
             shared.counters().incrementCount(GatewayCounter.MESSAGES_INVALID);
@@ -123,7 +113,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         if (login != null
                 && !isRefused
                 && !earlyPackets.isEmpty()
-                && authenticateDevice(context.channel(), login.connect()) != null) {
+                && authenticateDevice(context.channel(), login) != null) {
             List<MqttMessage> packets = List.copyOf(earlyPackets);
             earlyPackets.clear();
             handlePacketsAfterBarrier(context.channel(), login, packets);
@@ -132,7 +122,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void handlePacketsAfterBarrier(Channel closedChannel, PendingLogin login, List<MqttMessage> packets) {
-        BarrierWait.State state = login.barrier().pollState();
+        BarrierWait.State state = login.check().pollState();
         if (state == BarrierWait.State.PENDING) {
             var _ = closedChannel
                     .eventLoop()
@@ -144,7 +134,7 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         }
         try {
             DeviceConnection connection =
-                    state == BarrierWait.State.COMPLETED ? authenticateDevice(closedChannel, login.connect()) : null;
+                    state == BarrierWait.State.COMPLETED ? authenticateDevice(closedChannel, login) : null;
             if (connection != null) {
                 packets.forEach(connection::handlePacket);
             }
@@ -161,29 +151,27 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     /** The barrier brings in a key's revocation. Only a registry that is proven current may refuse a key, which ends a client's retries. */
-    private void decideAfterBarrier(ChannelHandlerContext context, MqttConnectMessage connect, BarrierWait barrier) {
+    private void decideAfterBarrier(ChannelHandlerContext context, PendingLogin login) {
         if (isRefused || !context.channel().isActive()) {
             return;
         }
-        switch (barrier.pollState()) {
+        MqttConnectMessage connect = login.connect();
+        switch (login.check().pollState()) {
             case PENDING -> {
                 var _ = context.executor()
-                        .schedule(
-                                () -> decideAfterBarrier(context, connect, barrier),
-                                BARRIER_POLL_MILLIS,
-                                TimeUnit.MILLISECONDS);
+                        .schedule(() -> decideAfterBarrier(context, login), BARRIER_POLL_MILLIS, TimeUnit.MILLISECONDS);
             }
             case TIMED_OUT -> {
                 // Refusals would raise the client's backoff, and so delay a cancel once the majority is back.
-                if (!barriers.hasCaughtUp() || !tryAcceptLogin(context, connect)) {
+                if (!login.check().hasCaughtUp() || !tryAcceptLogin(context, login)) {
                     refuseAsUnavailable(context, connect);
                 }
             }
             case COMPLETED -> {
-                if (tryAcceptLogin(context, connect)) {
+                if (tryAcceptLogin(context, login)) {
                     return;
                 }
-                if (mayBecomeValid(connect)) {
+                if (login.check().mayBecomeValid()) {
                     refuseAsUnavailable(context, connect);
                 } else {
                     shared.counters().incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
@@ -197,61 +185,24 @@ final class LoginHandler extends SimpleChannelInboundHandler<MqttMessage> {
         }
     }
 
-    /**
-     * Returns whether this node may lack the device or its secret for now: before and during a rebuild, in a secret's
-     * rotation, and in a move, whose redirect precedes the adoption.
-     */
-    private boolean mayBecomeValid(MqttConnectMessage connect) {
-        String deviceId = connect.payload().userName();
-        byte[] password = connect.payload().passwordInBytes();
-        if (deviceId == null || password == null) {
-            return false;
-        }
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        int deviceIndex = shared.registry().findDeviceIndex(deviceId);
-        if (!shared.state().isDispatchEnabled()) {
-            return true;
-        }
-        if (deviceIndex != DeviceIdTable.NOT_FOUND
-                && !deriver.hasSecret(shared.registry().getKeyGeneration(deviceIndex))) {
-            return true;
-        }
-        // A device that returns to this region may have had its key rotated elsewhere.
-        int minGeneration =
-                deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : shared.registry().getKeyGeneration(deviceIndex);
-        return (deviceIndex == DeviceIdTable.NOT_FOUND || !shared.registry().isOwned(deviceIndex))
-                && (shared.state().getEpoch() >= MIN_RESTORED_EPOCH
-                        || deriver.streamFirstGenerations(TESTED_GENERATION_COUNT)
-                                .filter(generation -> generation >= minGeneration)
-                                .anyMatch(generation -> MqttBinding.isPasswordValid(
-                                        deriver.deriveKey(deviceId, generation), password)));
-    }
-
-    /** Returns a connection that no table or pipeline has yet, or null if this node's registry lacks the credentials. */
-    private @Nullable DeviceConnection authenticateDevice(Channel channel, MqttConnectMessage connect) {
-        DeviceRegistry registry = shared.registry();
-        String deviceId = connect.payload().userName();
-        byte[] password = connect.payload().passwordInBytes();
-        int deviceIndex =
-                deviceId == null || password == null ? DeviceIdTable.NOT_FOUND : registry.findDeviceIndex(deviceId);
-        int keyGeneration = deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : registry.getKeyGeneration(deviceIndex);
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        if (deviceIndex == DeviceIdTable.NOT_FOUND
-                || !deriver.hasSecret(keyGeneration)
-                || !MqttBinding.isPasswordValid(deriver.deriveKey(deviceId, keyGeneration), password)) {
+    /** Returns a connection that no table or pipeline has yet, or null if the credentials are not known to be valid. */
+    private @Nullable DeviceConnection authenticateDevice(Channel channel, PendingLogin login) {
+        DeviceIdentity device = login.check().findIdentity();
+        if (device == null) {
             return null;
         }
+        MqttConnectMessage connect = login.connect();
         return new DeviceConnection(
                 shared,
                 channel,
-                new DeviceConnection.Login(
-                        deviceIndex, keyGeneration, connectionNumber, isVersion5(connect), getMaxPacketLength(connect)),
-                new MqttBinding(deviceId));
+                new DeviceConnection.Login(device, connectionNumber, isVersion5(connect), getMaxPacketLength(connect)),
+                new MqttBinding(device.deviceId()));
     }
 
     /** Returns false, without an answer, if this node's registry does not have the credentials. */
-    private boolean tryAcceptLogin(ChannelHandlerContext context, MqttConnectMessage connect) {
-        DeviceConnection connection = authenticateDevice(context.channel(), connect);
+    private boolean tryAcceptLogin(ChannelHandlerContext context, PendingLogin login) {
+        MqttConnectMessage connect = login.connect();
+        DeviceConnection connection = authenticateDevice(context.channel(), login);
         if (connection == null) {
             return false;
         }

@@ -1,10 +1,13 @@
 package io.gridshed.gateway.mqtt;
 
-import io.gridshed.gateway.shard.BarrierScheduler;
-import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.server.node.ConnectionBudget;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -37,7 +40,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The MQTT port. Its own threads do TLS, framing and JSON, so that handshakes never delay a shard; they pass decoded
- * messages to the core's queues. Close it after the threads that drive the core.
+ * messages to the backend. Close it after the threads that drive the core.
  */
 public final class MqttTransport implements AutoCloseable {
     /** The longest payload, and room for a topic and properties. */
@@ -54,21 +57,17 @@ public final class MqttTransport implements AutoCloseable {
     private static final AttributeKey<Long> CONNECTION_NUMBER = AttributeKey.valueOf("gridshed.connectionNumber");
 
     private final ConnectionContext shared;
-    private final BarrierScheduler barriers;
-    private final byte[] deviceSecret;
     private final SslContext tlsContext;
     private final EventLoopGroup eventLoops;
     private final ConnectionBudget<Channel> budget;
 
-    private MqttTransport(GatewayCore core, byte[] deviceSecret, SslContext tlsContext) {
-        shared = ConnectionContext.createContext(core, new ConnectionTable());
-        barriers = core.getBarriers();
-        this.deviceSecret = deviceSecret;
+    private MqttTransport(ConnectionContext shared, int threadCount, SslContext tlsContext) {
+        this.shared = shared;
         this.tlsContext = tlsContext;
         SelectStrategyFactory strategies =
                 () -> new BatchingSelectStrategy(shared.settings().pollIntervalMs());
         eventLoops = new MultiThreadIoEventLoopGroup(
-                shared.shards().workers().size(),
+                threadCount,
                 new DefaultThreadFactory("gateway-mqtt", /* daemon= */ true),
                 Epoll.isAvailable()
                         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
@@ -85,16 +84,24 @@ public final class MqttTransport implements AutoCloseable {
         var _ = eventLoops.scheduleWithFixedDelay(budget::closeExcessConnections, 1, 1, TimeUnit.SECONDS);
     }
 
-    /** Listens on {@code address} with the node's certificate and its PKCS #8 key. */
+    /** Listens on {@code address} with the process's certificate and its PKCS #8 key. */
     public static MqttTransport startTransport(
-            GatewayCore core, byte[] deviceSecret, InetSocketAddress address, Path certificateFile, Path keyFile)
+            MqttBackend backend,
+            GatewaySettings settings,
+            GatewayCounters counters,
+            InetSocketAddress address,
+            Path certificateFile,
+            Path keyFile)
             throws IOException {
         SslContext tlsContext = SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                 .protocols("TLSv1.3", "TLSv1.2")
                 // A task would only return to the same event loop, and enter the handshake a second time.
                 .option(OpenSslContextOption.USE_TASKS, false)
                 .build();
-        var transport = new MqttTransport(core, deviceSecret, tlsContext);
+        var transport = new MqttTransport(
+                new ConnectionContext(new ConnectionTable(), backend, settings, counters),
+                settings.computeShardCount(UdpPorts.PROCESSOR_COUNT),
+                tlsContext);
         ChannelFuture binding = new ServerBootstrap()
                 .group(transport.eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -122,6 +129,11 @@ public final class MqttTransport implements AutoCloseable {
         return budget.getConnectionCount();
     }
 
+    public void registerMetrics(MeterRegistry metrics) {
+        Gauge.builder("gridshed.gateway.mqtt.connections", this::getConnectionCount)
+                .register(metrics);
+    }
+
     @Override
     public void close() {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
@@ -134,11 +146,7 @@ public final class MqttTransport implements AutoCloseable {
                         new MqttDecoder(MAX_PACKET_LENGTH),
                         MqttEncoder.INSTANCE,
                         new LoginHandler(
-                                shared,
-                                barriers,
-                                budget,
-                                deviceSecret,
-                                channel.attr(CONNECTION_NUMBER).get()));
+                                shared, budget, channel.attr(CONNECTION_NUMBER).get()));
     }
 
     /** Numbers connections on the accepting thread, where their order is that of their arrival. */

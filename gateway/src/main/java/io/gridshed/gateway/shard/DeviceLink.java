@@ -16,4 +16,9 @@ public interface DeviceLink {
     default boolean isReliable() {
         return false;
     }
+
+    /** Returns false if a confirmation also waits for a connector's equipment, so that its delay says nothing of this node's network. */
+    default boolean isDirect() {
+        return true;
+    }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.gateway.shard;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -18,5 +20,12 @@ public final class GatewayCounters {
 
     public long getCount(GatewayCounter counter) {
         return counts[counter.ordinal()].sum();
+    }
+
+    public void registerMetrics(MeterRegistry metrics) {
+        for (GatewayCounter counter : GatewayCounter.values()) {
+            FunctionCounter.builder(counter.getMetricName(), this, source -> source.getCount(counter))
+                    .register(metrics);
+        }
     }
 }

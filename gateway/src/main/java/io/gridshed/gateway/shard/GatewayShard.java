@@ -215,7 +215,7 @@ public final class GatewayShard implements Worker {
         } else {
             sessions.recordContact(slot, nowMillis);
         }
-        recorder.recordStatus(deviceIndex, request.status());
+        recordStatus(deviceIndex, request.status());
         ChunkView readings = request.readings();
         int storedCount = readings == null
                 ? 0
@@ -227,6 +227,11 @@ public final class GatewayShard implements Worker {
     /** Returns whether a sync of the device at {@code slot} has told this shard where to push. */
     public boolean hasLink(int slot) {
         return sessions.getLink(slot) != null;
+    }
+
+    /** Returns the link of the device's last sync, or null if it has none. */
+    public @Nullable DeviceLink findLink(int deviceIndex) {
+        return sessions.getLink(slots.getSlot(deviceIndex));
     }
 
     /** Answers after {@code delayMillis}, unless the device has sent another probe by then. */
@@ -241,7 +246,7 @@ public final class GatewayShard implements Worker {
         optOuts.recordOptOutState(deviceIndex, keyGeneration, status, /* isLatestSync= */ false);
         if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             counters.incrementCount(GatewayCounter.CONFIRMATIONS);
-            recorder.recordStatus(deviceIndex, status);
+            recordStatus(deviceIndex, status);
         }
     }
 
@@ -252,6 +257,12 @@ public final class GatewayShard implements Worker {
             uploads.addUpload(deviceIndex, keyGeneration, chunk, responder, nowMillis);
         } else {
             responder.skipReply();
+        }
+    }
+
+    private void recordStatus(int deviceIndex, StatusView status) {
+        if (status.isReachable()) {
+            recorder.recordStatus(deviceIndex, status);
         }
     }
 

@@ -18,6 +18,9 @@ final class OptOutRecorder {
 
     /** @param isLatestSync whether {@code status} may end the opt-out of a device that does not count its changes */
     void recordOptOutState(int deviceIndex, int keyGeneration, StatusView status, boolean isLatestSync) {
+        if (!status.isOptOutKnown()) {
+            return;
+        }
         if (status.optOutCounter() > 0 || status.isOptedOut()) {
             sessions.recordOptOutState(slots.getSlot(deviceIndex), keyGeneration, status);
         } else if (isLatestSync) {

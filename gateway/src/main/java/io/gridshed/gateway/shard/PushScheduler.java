@@ -152,7 +152,10 @@ final class PushScheduler {
     }
 
     void handleCommandConfirmed(int slot) {
-        if (slot < attemptCounts.length && attemptCounts[slot] > 0 && attemptCounts[slot] <= EARLY_ATTEMPT_COUNT) {
+        if (slot < attemptCounts.length
+                && attemptCounts[slot] > 0
+                && attemptCounts[slot] <= EARLY_ATTEMPT_COUNT
+                && hasDirectLink(slot)) {
             confirmations.recordConfirmation(slot, getRoundTripMillis(slot), nowMillis);
         }
     }
@@ -306,7 +309,9 @@ final class PushScheduler {
     private void recordAttempt(int slot, int attemptCount, boolean isFirstPush) {
         attemptCounts[slot] = (byte) attemptCount;
         if (attemptCount < MAX_ATTEMPTS) {
-            confirmations.recordPush(slot, isFirstPush, getRoundTripMillis(slot), nowMillis);
+            if (hasDirectLink(slot)) {
+                confirmations.recordPush(slot, isFirstPush, getRoundTripMillis(slot), nowMillis);
+            }
             scheduleTimer(slot, computeTimeoutMillis(slot));
         }
     }
@@ -341,7 +346,12 @@ final class PushScheduler {
                 > settings.silentSessionS() * (sessions.isPrimary(slot) ? 1 : 2);
     }
 
-    private boolean isUnconfirmed(int deviceIndex) {
+    private boolean hasDirectLink(int slot) {
+        DeviceLink link = sessions.getLink(slot);
+        return link == null || link.isDirect();
+    }
+
+    boolean isUnconfirmed(int deviceIndex) {
         return observations.getConfirmedIndex(deviceIndex) < shadows.getCommandIndex(deviceIndex);
     }
 

@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +18,13 @@ public final class SessionReplacements {
     }
 
     public void recordReplacement(int deviceIndex) {
+        recordReplacement(counters, () -> registry.getDeviceId(deviceIndex));
+    }
+
+    public static void recordReplacement(GatewayCounters counters, Supplier<String> getDeviceId) {
         counters.incrementCount(GatewayCounter.SESSIONS_REPLACED);
         if (LOG.isDebugEnabled()) {
-            LOG.debug("A new session of device_id={} replaced its previous one", registry.getDeviceId(deviceIndex));
+            LOG.debug("A new session of device_id={} replaced its previous one", getDeviceId.get());
         }
     }
 }

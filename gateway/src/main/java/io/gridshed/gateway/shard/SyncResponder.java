@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowCursor;
 import io.gridshed.core.region.ShadowTable;
@@ -8,7 +9,6 @@ import io.gridshed.gateway.digest.DeviceNodeLists;
 import io.gridshed.gateway.shard.BarrierScheduler.Barrier;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.message.ChunkView;
-import io.gridshed.protocol.message.DesiredStateView;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.protocol.message.StatusView;
 import io.gridshed.protocol.message.SyncReply;
@@ -188,7 +188,7 @@ final class SyncResponder {
         StatusView status = request.status();
         state.readNextState(
                 deviceIndex, status.getAppliedEpoch() == shadows.getEpoch(deviceIndex) ? status.getAppliedIndex() : 0);
-        if (!isOwned && !needsRelease(status, state) && trySendRedirect(sync)) {
+        if (!isOwned && !needsRelease(deviceIndex, status) && trySendRedirect(sync)) {
             return true;
         }
         int slot = slots.getSlot(deviceIndex);
@@ -222,7 +222,7 @@ final class SyncResponder {
 
     /** Only the primary sends a list. Two nodes may disagree on it, and a device may sync with both after each change. */
     private @Nullable NodeList findNewNodeList(int deviceIndex, SyncRequestView request) {
-        if (!request.isPrimary()) {
+        if (!request.isPrimary() || !request.hasNodeList()) {
             return null;
         }
         NodeList nodeList = nodeLists.getOwnLists().get().getNodeList(deviceIndex);
@@ -230,8 +230,12 @@ final class SyncResponder {
     }
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
-    private static boolean needsRelease(StatusView status, DesiredStateView release) {
-        return (status.getAppliedEpoch() != 0 || status.getAppliedIndex() != 0) && status.isBehind(release);
+    private boolean needsRelease(int deviceIndex, StatusView status) {
+        if (status.getAppliedEpoch() != 0 || status.getAppliedIndex() != 0) {
+            return status.isBehind(state);
+        }
+        // A connector does not know what the equipment has accepted on an earlier connection.
+        return registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE && pushes.isUnconfirmed(deviceIndex);
     }
 
     /** Returns false for a removed device, which has no destination and keeps receiving its last release. */

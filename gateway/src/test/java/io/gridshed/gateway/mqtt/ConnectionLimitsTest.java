@@ -39,10 +39,12 @@ class ConnectionLimitsTest {
         channel.freezeTime();
         channel.pipeline()
                 .addLast(new LoginHandler(
-                        ConnectionContext.createContext(gateway.getCore(), new ConnectionTable()),
-                        gateway.getCore().getBarriers(),
+                        new ConnectionContext(
+                                new ConnectionTable(),
+                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecret()),
+                                gateway.getCore().getSettings(),
+                                gateway.getCore().getCounters()),
                         budget,
-                        gateway.getDeviceSecret(),
                         1));
     }
 

@@ -196,10 +196,12 @@ class LoginTest {
         return new EmbeddedChannel(
                 new MqttDecoder(),
                 new LoginHandler(
-                        ConnectionContext.createContext(gateway.getCore(), table),
-                        gateway.getCore().getBarriers(),
+                        new ConnectionContext(
+                                table,
+                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecret()),
+                                gateway.getCore().getSettings(),
+                                gateway.getCore().getCounters()),
                         budget,
-                        gateway.getDeviceSecret(),
                         1));
     }
 

@@ -8,6 +8,16 @@ public interface StatusView {
 
     boolean isCurtailing();
 
+    /** Returns false if the sender cannot tell, so that the cell keeps the opt-out state that it has. */
+    default boolean isOptOutKnown() {
+        return true;
+    }
+
+    /** Returns false if a connector sends the status for equipment that it cannot reach. */
+    default boolean isReachable() {
+        return true;
+    }
+
     boolean isOptedOut();
 
     int optOutCounter();

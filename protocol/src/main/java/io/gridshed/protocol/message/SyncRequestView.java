@@ -14,6 +14,11 @@ public interface SyncRequestView {
 
     int bufferedReadingCount();
 
+    /** Returns false for a connector, which learns the nodes from its link. */
+    default boolean hasNodeList() {
+        return true;
+    }
+
     int nodeListVersion();
 
     @Nullable

@@ -34,8 +34,8 @@ record CallerFilter(
             case OTHER ->
                 Status.PERMISSION_DENIED.withDescription(PeerCertificates.describeDenial(nodeId, callerId, method));
             case UNKNOWN ->
-                method.equals(statusMethodName)
-                                || callerId.filter(isUnknownCallerAccepted).isPresent()
+                callerId.filter(id -> method.equals(statusMethodName) || isUnknownCallerAccepted.test(id))
+                                .isPresent()
                         ? Status.OK
                         : Status.UNAUTHENTICATED.withDescription(PeerCertificates.describeRefusal(nodeId, callerId));
         };

@@ -4,9 +4,12 @@ import com.google.common.net.InetAddresses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.server.rpc.ConnectorIdentity;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -27,7 +30,6 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -70,6 +72,11 @@ public final class SecretGenerator {
         for (NodeConfig node : config.nodes()) {
             issueNodeCertificate(secrets, node, now);
         }
+        for (ConnectorConfig connector : config.connectors()) {
+            for (ConnectorProcessConfig process : connector.processes()) {
+                issueConnectorCertificate(secrets, connector.name(), process, now);
+            }
+        }
     }
 
     /** Replaces the key that signs results. Earlier public keys stay, for the versions that they signed. */
@@ -105,12 +112,11 @@ public final class SecretGenerator {
         }
     }
 
-    /** Stops trusting the previous authority. Refuses while a certificate of {@code nodes} depends on it. */
-    public static void retireAuthority(ClusterSecrets secrets, List<NodeConfig> nodes) throws IOException {
+    /** Stops trusting the previous authority. Refuses while one of {@code certificateFiles} depends on it. */
+    public static void retireAuthority(ClusterSecrets secrets, List<Path> certificateFiles) throws IOException {
         X509Certificate authority =
                 KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
-        for (NodeConfig node : nodes) {
-            Path file = secrets.getNodeCertificateFile(node.id());
+        for (Path file : certificateFiles) {
             if (!KeyFiles.readCertificates(file)
                     .getFirst()
                     .getIssuerX500Principal()
@@ -128,10 +134,44 @@ public final class SecretGenerator {
 
     /** Writes a new key and certificate for {@code node}, replacing any earlier ones. */
     public static void issueNodeCertificate(ClusterSecrets secrets, NodeConfig node, Instant now) throws IOException {
+        issueCertificate(
+                secrets,
+                new X500Principal("CN=" + node.id()),
+                List.of(node.host(), node.publicHost(), "localhost", "127.0.0.1"),
+                secrets.getNodeCertificateFile(node.id()),
+                secrets.getNodeKeyFile(node.id()),
+                now);
+    }
+
+    /** Writes a new key and certificate for {@code process}, and the connector's secret unless it has one. */
+    public static void issueConnectorCertificate(
+            ClusterSecrets secrets, String connectorName, ConnectorProcessConfig process, Instant now)
+            throws IOException {
+        String host = process.publicHost();
+        issueCertificate(
+                secrets,
+                new ConnectorIdentity(connectorName, process.id()).toSubject(),
+                host.equals(ClusterLayout.LOOPBACK_ADDRESS) ? List.of(host, "localhost") : List.of(host),
+                secrets.getConnectorCertificateFile(process.id()),
+                secrets.getConnectorKeyFile(process.id()),
+                now);
+        if (!Files.exists(secrets.getConnectorSecretFile(connectorName))) {
+            addRandomSecret(secrets.getConnectorSecretFile(connectorName));
+        }
+    }
+
+    private static void issueCertificate(
+            ClusterSecrets secrets,
+            X500Principal subject,
+            List<String> hosts,
+            Path certificateFile,
+            Path keyFile,
+            Instant now)
+            throws IOException {
         PrivateKey authorityKey = KeyFiles.readPrivateKey(secrets.getAuthorityKeyFile(), KeyFiles.TLS_KEY_ALGORITHM);
         X509Certificate authority =
                 KeyFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
-        GeneralName[] hostNames = Stream.of(node.host(), node.publicHost(), "localhost", "127.0.0.1")
+        GeneralName[] hostNames = hosts.stream()
                 .distinct()
                 .map(host -> new GeneralName(
                         InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
@@ -140,11 +180,7 @@ public final class SecretGenerator {
         try {
             KeyPair keyPair = generateTlsKeyPair();
             X509v3CertificateBuilder certificate = startCertificate(
-                            authority.getSubjectX500Principal(),
-                            new X500Principal("CN=" + node.id()),
-                            keyPair.getPublic(),
-                            now,
-                            NODE_VALIDITY)
+                            authority.getSubjectX500Principal(), subject, keyPair.getPublic(), now, NODE_VALIDITY)
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
@@ -152,10 +188,10 @@ public final class SecretGenerator {
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostNames));
-            writePrivateKey(secrets.getNodeKeyFile(node.id()), keyPair.getPrivate());
-            writeSecret(secrets.getNodeCertificateFile(node.id()), signCertificate(certificate, authorityKey));
+            writePrivateKey(keyFile, keyPair.getPrivate());
+            writeSecret(certificateFile, signCertificate(certificate, authorityKey));
         } catch (GeneralSecurityException | OperatorCreationException e) {
-            throw new IllegalStateException("Cannot issue a certificate for node=" + node.id(), e);
+            throw new IllegalStateException("Cannot issue a certificate for subject=" + subject, e);
         }
     }
 

@@ -3,10 +3,12 @@ package io.gridshed.server.node;
 import com.google.common.base.Suppliers;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -35,6 +37,11 @@ public final class KnownNodes {
 
     public Optional<String> findSite(String nodeId) {
         return findListedSite(startConfig, nodeId).or(() -> findListedSite(storedConfig.get(), nodeId));
+    }
+
+    /** Returns the connectors that the file has now, so that one can be added or revoked without a restart. */
+    public List<ConnectorConfig> listConnectors() {
+        return storedConfig.get().connectors();
     }
 
     private ClusterConfig readConfig(ClusterDirectory directory) {

@@ -15,6 +15,8 @@ final class RpcAccess {
                     .put("PartitionService/QueryPartition", Caller.SAME_SITE)
                     .put("ReadingForwardingService/ForwardReadings", Caller.OTHER_REGION)
                     .putAll("RegionClockService/ReadClock", Caller.values())
+                    .put("RegionConnectorService/FindUnreleasedEquipment", Caller.CENTER)
+                    .put("RegionConnectorService/ListConnectedProcesses", Caller.CENTER)
                     .put("RegionControlService/ApplyRegistryChange", Caller.CENTER)
                     .put("RegionControlService/DeliverEvent", Caller.CENTER)
                     .put("RegionControlService/GetDeviceStatus", Caller.CENTER)
@@ -53,5 +55,10 @@ final class RpcAccess {
             return callers.contains(Caller.SAME_SITE);
         }
         return callers.contains(callerSite.equals(ClusterConfig.CENTER) ? Caller.CENTER : Caller.OTHER_REGION);
+    }
+
+    /** Connectors may call only such a method, and nodes may not. */
+    static boolean isForConnectors(String fullMethodName) {
+        return fullMethodName.endsWith(".ConnectorLinkService/ExchangeBatches");
     }
 }

@@ -18,6 +18,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,16 +45,10 @@ public final class RpcChannels implements NodeChannels {
     public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
         this.config = config;
         this.localNode = localNode;
-        try {
-            credentials = TlsChannelCredentials.newBuilder()
-                    .keyManager(
-                            secrets.getNodeCertificateFile(localNode.id()).toFile(),
-                            secrets.getNodeKeyFile(localNode.id()).toFile())
-                    .trustManager(secrets.getAuthorityCertificateFile().toFile())
-                    .build();
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read the TLS files of node=" + localNode.id(), e);
-        }
+        credentials = readCredentials(
+                secrets.getNodeCertificateFile(localNode.id()),
+                secrets.getNodeKeyFile(localNode.id()),
+                secrets.getAuthorityCertificateFile());
         tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
         tasks.repeatTask("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectChannels);
     }
@@ -91,6 +86,26 @@ public final class RpcChannels implements NodeChannels {
         channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
+    public static ChannelCredentials readCredentials(Path certificateFile, Path keyFile, Path authorityFile) {
+        try {
+            return TlsChannelCredentials.newBuilder()
+                    .keyManager(certificateFile.toFile(), keyFile.toFile())
+                    .trustManager(authorityFile.toFile())
+                    .build();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the TLS files of certificateFile=" + certificateFile, e);
+        }
+    }
+
+    public static NettyChannelBuilder createChannelBuilder(String host, int port, ChannelCredentials credentials) {
+        return NettyChannelBuilder.forAddress(host, port, credentials)
+                .proxyDetector(_ -> null)
+                .disableServiceConfigLookUp()
+                .disableRetry()
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES);
+    }
+
     private SiteClient createSiteClient(String site) {
         List<Channel> directChannels = config.getVoters(site).stream()
                 .<Channel>map(node -> getChannel(node.id()))
@@ -105,13 +120,8 @@ public final class RpcChannels implements NodeChannels {
     }
 
     private ManagedChannel openChannel(NodeConfig node) {
-        return NettyChannelBuilder.forAddress(node.host(), node.getPort(NodePort.RPC), credentials)
-                .proxyDetector(_ -> null)
-                .disableServiceConfigLookUp()
-                .disableRetry()
+        return createChannelBuilder(node.host(), node.getPort(NodePort.RPC), credentials)
                 .intercept(new ConnectionFailureLogger(node.id(), LOG::warn))
-                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
                 .keepAliveWithoutCalls(true)

@@ -9,6 +9,7 @@ import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.region.RegionAdapters;
 import io.gridshed.region.RegionNode;
@@ -128,17 +129,20 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
     }
 
     @Override
-    public void startGateway(
+    public ConnectorHub startGateway(
             NodeContext node, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer) {
         this.control = control;
         Host host = process.getHost();
         dependencies =
                 new GatewayDependencies(control, digests, readingSink, host, host.getSite(), cluster.getNodeLists());
-        gateway = new GatewayDriver(process, dependencies, homeNetwork);
+        gateway = new GatewayDriver(
+                process, dependencies, homeNetwork, () -> node.config().nodes());
+        return gateway.getConnectorHub();
     }
 
     @Override
-    public void startRpcServer(NodeContext node, List<BindableService> services, Closer closer) {
+    public void startRpcServer(
+            NodeContext node, ConnectorHub connectorHub, List<BindableService> services, Closer closer) {
         services.forEach(endpoint::addService);
     }
 }

@@ -1,9 +1,11 @@
 package io.gridshed.simulator.deterministic;
 
 import io.gridshed.agent.platform.MessageKind;
+import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
+import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayDependencies;
 import io.gridshed.gateway.shard.GatewaySettings;
@@ -17,6 +19,7 @@ import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Runs one node's gateway core and CoAP binding in place of the UDP transport's threads. */
@@ -31,9 +34,14 @@ final class GatewayDriver {
     private final List<Worker> workers = new ArrayList<>();
     private final DatagramInput deviceInput;
     private final DatagramInput backlogInput;
+    private final ConnectorHub connectorHub;
     private int remainingPollCount;
 
-    GatewayDriver(SimulatedProcess process, GatewayDependencies dependencies, HomeNetwork homeNetwork) {
+    GatewayDriver(
+            SimulatedProcess process,
+            GatewayDependencies dependencies,
+            HomeNetwork homeNetwork,
+            Supplier<List<NodeConfig>> getNodes) {
         this.process = process;
         GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
         Host host = process.getHost();
@@ -46,6 +54,8 @@ final class GatewayDriver {
                 new CoapBinding(core, SimulatedConfiguration.SECRET, process.getRandom(), _ -> output, _ -> output);
         workers.addAll(binding.deferStartupRequests(new StartupRequests()));
         workers.addAll(core.getBacklogWorkers().workers());
+        connectorHub = new ConnectorHub(core, SimulatedConfiguration.SECRET, getNodes);
+        workers.add(connectorHub);
         deviceInput = binding.createDeviceInput();
         backlogInput = binding.createBacklogInput();
         process.repeatTask(() -> {
@@ -58,6 +68,10 @@ final class GatewayDriver {
                 startPolling();
             }
         });
+    }
+
+    ConnectorHub getConnectorHub() {
+        return connectorHub;
     }
 
     void receiveDatagram(MessageKind kind, byte[] datagram, InetSocketAddress sender) {

@@ -1,0 +1,138 @@
+package io.gridshed.connector;
+
+import com.google.common.io.Closer;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.connector.api.Adapter;
+import io.gridshed.connector.api.AdapterContext;
+import io.gridshed.connector.api.AdapterProvider;
+import io.gridshed.connector.link.ConnectorLink;
+import io.gridshed.connector.link.GrpcLinkTransport;
+import io.gridshed.gateway.mqtt.MqttTransport;
+import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.task.TaskRunner;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+
+/** One running process of a connector: its link, its adapter and its status port. */
+public final class ConnectorProcess implements Closeable {
+    /** The longest time for which a message waits for its batch. */
+    private static final Duration LINK_INTERVAL = Duration.ofMillis(4);
+
+    private final Closer closer = Closer.create();
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    private ConnectorProcess() {}
+
+    /** Returns the kinds of adapter that this installation has. */
+    public static List<String> listKinds() {
+        return Stream.concat(
+                        Stream.of(ConnectorConfig.MQTT_KIND), streamProviders().map(AdapterProvider::getKind))
+                .sorted()
+                .toList();
+    }
+
+    /** Starts the process that {@code cluster.yaml} lists as {@code processId}, without waiting for its cell. */
+    public static ConnectorProcess startProcess(ClusterDirectory directory, String processId) throws IOException {
+        var process = new ConnectorProcess();
+        try {
+            process.startParts(directory.readConfig(), directory.getSecrets(), processId);
+            return process;
+        } catch (IOException | RuntimeException e) {
+            process.close();
+            throw e;
+        }
+    }
+
+    public PrometheusMeterRegistry getMetrics() {
+        return metrics;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+
+    private void startParts(ClusterConfig config, ClusterSecrets secrets, String processId) throws IOException {
+        ConnectorConfig connector = ConnectorConfig.getByProcess(config.connectors(), processId);
+        ConnectorProcessConfig process = connector.findProcess(processId).orElseThrow();
+        var files = new AdapterContext.CredentialFiles(
+                secrets.getAuthorityCertificateFile(),
+                secrets.getConnectorCertificateFile(processId),
+                secrets.getConnectorKeyFile(processId),
+                secrets.getConnectorSecretFile(connector.name()));
+        closer.register(metrics::close);
+        var transport = new GrpcLinkTransport(files);
+        closer.register(transport::close);
+        var link = new ConnectorLink(config, process.region(), transport, SystemTimeSource.INSTANCE, metrics);
+        Gauge.builder("gridshed.connector.attached.devices", link::getAttachedDeviceCount)
+                .register(metrics);
+        Gauge.builder("gridshed.connector.serving.nodes", link::getServingNodeCount)
+                .register(metrics);
+
+        var context = new AdapterContext(
+                connector.name(),
+                process.region(),
+                new InetSocketAddress(process.bindHost(), process.basePort()),
+                config.readingIntervalS(),
+                connector.settings(),
+                files,
+                link,
+                metrics);
+        Adapter adapter = connector.kind().equals(ConnectorConfig.MQTT_KIND)
+                ? startMqttPort(config, connector, context, link)
+                : getProvider(connector).startAdapter(context);
+        closer.register(adapter::close);
+        var tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
+        closer.register(tasks::closeAndWait);
+        tasks.repeatTask("connector-link", LINK_INTERVAL, link::runOnce);
+        closer.register(StatusServer.startServer(process, files, link, metrics));
+    }
+
+    private Adapter startMqttPort(
+            ClusterConfig config, ConnectorConfig connector, AdapterContext context, ConnectorLink link)
+            throws IOException {
+        if (!connector.settings().isEmpty()) {
+            throw new InvalidInputException(
+                    "connector " + connector.name() + ": kind=mqtt has no settings; it uses settings.gateway");
+        }
+        var counters = new GatewayCounters();
+        MqttTransport transport = MqttTransport.startTransport(
+                link.createMqttBackend(connector.createNodeListSelector(context.region()), SystemTimeSource.INSTANCE),
+                config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
+                counters,
+                context.bindAddress(),
+                context.files().certificateFile(),
+                context.files().keyFile());
+        counters.registerMetrics(metrics);
+        transport.registerMetrics(metrics);
+        return transport::close;
+    }
+
+    private static AdapterProvider getProvider(ConnectorConfig connector) {
+        return streamProviders()
+                .filter(provider -> provider.getKind().equals(connector.kind()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException("connector %s: kind=%s is not one of %s"
+                        .formatted(connector.name(), connector.kind(), listKinds())));
+    }
+
+    private static Stream<AdapterProvider> streamProviders() {
+        return ServiceLoader.load(AdapterProvider.class).stream().map(ServiceLoader.Provider::get);
+    }
+}

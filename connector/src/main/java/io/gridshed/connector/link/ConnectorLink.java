@@ -1,0 +1,133 @@
+package io.gridshed.connector.link;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.connector.api.AttachedDevice;
+import io.gridshed.connector.api.CellLink;
+import io.gridshed.connector.api.DeviceListener;
+import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.connector.api.TimeBounds;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.gateway.link.ConnectorHub;
+import io.gridshed.gateway.link.proto.DeviceRequest;
+import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.gateway.mqtt.MqttBackend;
+import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.message.NodeList;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The link of one connector process. One thread calls {@link #runOnce} every few milliseconds. */
+public final class ConnectorLink implements CellLink {
+    /** The resolution of the attachments' timers. */
+    private static final int SCAN_INTERVAL_MILLIS = 250;
+
+    private final LinkContext context;
+    private final CellClient homeCell;
+    private final EnrollmentPoller enrollments;
+    private volatile boolean hasSubscriber;
+    private volatile int attachedDeviceCount;
+    private long nextScanMillis = Long.MIN_VALUE;
+
+    public ConnectorLink(
+            ClusterConfig config,
+            String region,
+            LinkTransport transport,
+            TimeSource timeSource,
+            MeterRegistry metrics) {
+        context = new LinkContext(
+                new LinkThread(timeSource, metrics),
+                transport,
+                metrics,
+                config.readingIntervalS(),
+                new AtomicLong(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>());
+        homeCell = new CellClient(region, ConnectorHub.listCellNodes(config.nodes()), context);
+        context.cells().put(region, homeCell);
+        enrollments = new EnrollmentPoller(homeCell, context);
+    }
+
+    public void runOnce() {
+        context.thread().runTasks();
+        long nowMillis = context.thread().getNowMillis();
+        if (nowMillis >= nextScanMillis) {
+            nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+            attachedDeviceCount = context.attachments().size();
+            context.attachments().values().forEach(attachment -> attachment.advanceTime(nowMillis));
+        }
+        enrollments.advanceTime(nowMillis);
+        context.cells().values().forEach(cell -> cell.runOnce(nowMillis));
+    }
+
+    public int getAttachedDeviceCount() {
+        return attachedDeviceCount;
+    }
+
+    /** Returns how many nodes of the connector's own region are connected and can prove their state current. */
+    public int getServingNodeCount() {
+        return homeCell.getServingNodeCount();
+    }
+
+    /** Returns what serves an MQTT port over this link. */
+    public MqttBackend createMqttBackend(Function<String, NodeList> getNodeList, TimeSource timeSource) {
+        return new RelayBackend(this, homeCell, context, getNodeList, timeSource);
+    }
+
+    @Override
+    public CompletableFuture<Optional<DeviceProfile>> authenticateDevice(String deviceId, String password) {
+        // Both come from a client that has not authenticated, and a batch holds many of them.
+        if (!DeviceIdTable.isValidId(deviceId) || password.length() != 2 * DeviceCredentials.KEY_LENGTH) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return context.thread()
+                .submitOperation(() -> homeCell.sendRequest(
+                        deviceId,
+                        LinkRequest.Kind.URGENT,
+                        () -> DeviceRequest.newBuilder().setLoginPassword(ByteString.copyFromUtf8(password))))
+                .thenApply(answer -> Optional.of(answer.response())
+                        .filter(DeviceResponse::hasProfile)
+                        .map(response -> EnrollmentPoller.decodeProfile(response.getProfile(), homeCell.getRegion())));
+    }
+
+    @Override
+    public void subscribeToEnrollments(Consumer<DeviceProfile> consumer) {
+        hasSubscriber = true;
+        context.thread().submitTask(() -> enrollments.addConsumer(consumer));
+    }
+
+    @Override
+    public AttachedDevice attachDevice(DeviceProfile profile, DeviceListener listener) {
+        var attachment = new EquipmentAttachment(
+                profile,
+                homeCell,
+                context,
+                listener,
+                !hasSubscriber,
+                () -> enrollments.forgetDevice(profile.deviceId()));
+        context.thread().submitTask(attachment::startAttachment);
+        return attachment;
+    }
+
+    @Override
+    public CompletableFuture<Void> refreshDirectives(Collection<AttachedDevice> devices) {
+        List<AttachedDevice> copy = List.copyOf(devices);
+        return context.thread()
+                .submitOperation(() -> CompletableFuture.allOf(copy.stream()
+                        .map(device -> ((EquipmentAttachment) device).refreshDirective())
+                        .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    @Override
+    public Optional<TimeBounds> findRegionTime() {
+        return homeCell.findRegionTime();
+    }
+}

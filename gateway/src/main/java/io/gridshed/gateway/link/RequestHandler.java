@@ -1,0 +1,156 @@
+package io.gridshed.gateway.link;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.gateway.link.proto.DeviceRequest;
+import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.gateway.link.proto.LinkFailure;
+import io.gridshed.gateway.link.proto.LinkProfile;
+import io.gridshed.gateway.link.proto.ProfilePage;
+import io.gridshed.gateway.shard.BarrierScheduler;
+import io.gridshed.gateway.shard.BarrierWait;
+import io.gridshed.gateway.shard.DeviceAuthenticator;
+import io.gridshed.gateway.shard.DeviceIdentity;
+import io.gridshed.gateway.shard.GatewayCore;
+import io.gridshed.gateway.shard.GatewayCounter;
+import io.gridshed.gateway.shard.GatewayCounters;
+import java.util.Queue;
+import org.jctools.queues.MpscChunkedArrayQueue;
+
+/** Authorizes the requests of connectors, and answers those that need no shard. Thread-safe. */
+final class RequestHandler {
+    private static final int MAX_DEFERRED_COUNT = 1 << 16;
+    private static final int MAX_PAGE_SIZE = 2000;
+    private static final int MAX_SCANNED_DEVICE_COUNT = 1 << 15;
+
+    /** Bounds how long password checks delay the pushes that the same thread sends. */
+    private static final int MAX_DEFERRED_COUNT_PER_RUN = 512;
+
+    private record DeferredRequest(ConnectorSession session, DeviceRequest request, BarrierWait barrier) {}
+
+    private final RegionState state;
+    private final DeviceRegistry registry;
+    private final BarrierScheduler barriers;
+    private final GatewayCounters counters;
+    private final DeviceAuthenticator authenticator;
+    private final ShardRequests shardRequests;
+
+    private final Queue<DeferredRequest> deferredRequests = new MpscChunkedArrayQueue<>(1024, MAX_DEFERRED_COUNT);
+
+    RequestHandler(GatewayCore core, byte[] deviceSecret) {
+        state = core.getControl().getState();
+        registry = core.getRegistry();
+        barriers = core.getBarriers();
+        counters = core.getCounters();
+        authenticator = new DeviceAuthenticator(state, deviceSecret);
+        shardRequests = new ShardRequests(core);
+    }
+
+    static DeviceResponse.Builder createResponse(DeviceRequest request) {
+        return DeviceResponse.newBuilder().setRequestId(request.getRequestId());
+    }
+
+    /** A shard has its own barriers. Every other answer, and so every refusal, follows one that starts now. */
+    void handleRequest(ConnectorSession session, DeviceRequest request) {
+        int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
+        if (isForShard(request) && isAuthorized(session, request, deviceIndex)) {
+            shardRequests.submitRequest(session, request, deviceIndex);
+        } else if (!deferredRequests.offer(new DeferredRequest(session, request, barriers.startWait()))) {
+            counters.incrementCount(GatewayCounter.MESSAGES_OVERFLOWED);
+        }
+    }
+
+    /** Only the hub's thread calls this. */
+    void runDeferredRequests() {
+        for (int count = 0; count < MAX_DEFERRED_COUNT_PER_RUN && !deferredRequests.isEmpty(); count++) {
+            BarrierWait.State barrierState =
+                    deferredRequests.element().barrier().pollState();
+            if (barrierState == BarrierWait.State.PENDING) {
+                break;
+            }
+            DeferredRequest deferred = deferredRequests.remove();
+            if (barrierState == BarrierWait.State.COMPLETED) {
+                answerRequest(deferred.session(), deferred.request());
+            } else {
+                sendFailure(deferred.session(), deferred.request(), LinkFailure.LINK_FAILURE_UNAVAILABLE);
+            }
+        }
+    }
+
+    private void answerRequest(ConnectorSession session, DeviceRequest request) {
+        int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
+        if (request.hasListDevicesPosition()) {
+            session.queueResponse(
+                    createResponse(request).setPage(listDevices(session, request.getListDevicesPosition())));
+        } else if (request.hasLoginPassword()) {
+            answerLogin(session, request);
+        } else if (!isAuthorized(session, request, deviceIndex)) {
+            sendFailure(
+                    session,
+                    request,
+                    state.isDispatchEnabled()
+                            ? LinkFailure.LINK_FAILURE_REFUSED
+                            : LinkFailure.LINK_FAILURE_UNAVAILABLE);
+        } else if (isForShard(request)) {
+            shardRequests.submitRequest(session, request, deviceIndex);
+
+        } else {
+            sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
+        }
+    }
+
+    private void answerLogin(ConnectorSession session, DeviceRequest request) {
+        byte[] password = request.getLoginPassword().toByteArray();
+        DeviceIdentity device = authenticator.authenticateDevice(request.getDeviceId(), password);
+        if (device != null && session.coversDevice(device.deviceIndex())) {
+            session.queueResponse(createResponse(request)
+                    .setProfile(createProfile(device.deviceIndex()).setKeyGeneration(device.keyGeneration())));
+        } else if (device == null && authenticator.mayBecomeValid(request.getDeviceId(), password)) {
+            sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
+        } else {
+            sendFailure(session, request, LinkFailure.LINK_FAILURE_REFUSED);
+        }
+    }
+
+    private ProfilePage.Builder listDevices(ConnectorSession session, int position) {
+        int deviceCount = registry.getDeviceCount();
+        int deviceIndex = Math.clamp(position, 0, deviceCount);
+        int endIndex = Math.min(deviceCount, deviceIndex + MAX_SCANNED_DEVICE_COUNT);
+        ProfilePage.Builder page = ProfilePage.newBuilder();
+        for (; deviceIndex < endIndex && page.getProfilesCount() < MAX_PAGE_SIZE; deviceIndex++) {
+            if (session.coversDevice(deviceIndex) && registry.isOwned(deviceIndex)) {
+                page.addProfiles(createProfile(deviceIndex));
+            }
+        }
+        return page.setNextPosition(deviceIndex).setIsLast(deviceIndex == deviceCount);
+    }
+
+    private LinkProfile.Builder createProfile(int deviceIndex) {
+        return LinkProfile.newBuilder()
+                .setDeviceId(registry.getDeviceId(deviceIndex))
+                .setDeviceType(registry.getDeviceType(deviceIndex).getExternalName())
+                .setRatedW(registry.getRatedWatts(deviceIndex))
+                .setMetering(registry.getMeteringKind(deviceIndex).getExternalName())
+                .setRefreshS(registry.getRefreshSeconds(deviceIndex))
+                .setVendorGroup(registry.getVendorGroup(deviceIndex))
+                .setKeyGeneration(registry.getKeyGeneration(deviceIndex));
+    }
+
+    private boolean isAuthorized(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+        return session.coversDevice(deviceIndex)
+                && registry.getKeyGeneration(deviceIndex) == request.getKeyGeneration();
+    }
+
+    private static boolean isForShard(DeviceRequest request) {
+        return request.hasSync() || request.hasStatus() || request.hasReadingChunk();
+    }
+
+    private void sendFailure(ConnectorSession session, DeviceRequest request, LinkFailure failure) {
+        if (failure == LinkFailure.LINK_FAILURE_REFUSED) {
+            counters.incrementCount(GatewayCounter.MESSAGES_UNAUTHORIZED);
+        }
+        if (!request.hasStatus()) {
+            session.queueResponse(createResponse(request).setFailure(failure));
+        }
+    }
+}

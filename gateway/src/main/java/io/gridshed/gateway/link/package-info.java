@@ -1,0 +1,5 @@
+/** A node's end of the link to connector processes. See docs/connectors.md. */
+@NullMarked
+package io.gridshed.gateway.link;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,49 @@
+package io.gridshed.region.control;
+
+import io.gridshed.core.device.ExpiryEnforcer;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.OwnershipEnds;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the equipment for which an exemption is not yet in effect. Waiting for it would take up to a lease, and hold up the
+ * answers to all later changes, so each attempt of a request asks instead.
+ */
+public record EquipmentReleases(RegionStateMachine state, RegionObservations observations, ControlReplica control) {
+    /**
+     * Blocks for the nodes that observe the devices. Call it once this node has applied the restriction.
+     *
+     * @param restrictionId empty for every restriction
+     */
+    UnreleasedEquipment findUnreleased(String restrictionId) {
+
+        Stream<String> restrictionIds = restrictionId.isEmpty()
+                ? state.streamRestrictions().map(Restriction::getRestrictionId)
+                : Stream.of(restrictionId);
+        RoaringBitmap equipment = Bitmaps.filterBitmap(
+                RoaringBitmap.or(restrictionIds
+                        .flatMap(id -> state.findRestrictedDevices(id).stream())
+                        .iterator()),
+                deviceIndex -> state.getRegistry().getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE);
+        Int2LongMap endsMillis = state.getLastCurtailmentEndsMillis(equipment);
+        long expiredMillis =
+                control.isClockValid() ? control.getRegionTimeMillis() - OwnershipEnds.SKEW_MARGIN_MILLIS : 0;
+        RoaringBitmap leased =
+                Bitmaps.filterBitmap(equipment, deviceIndex -> endsMillis.get(deviceIndex) > expiredMillis);
+        RoaringBitmap unreleased = RoaringBitmap.andNot(leased, observations.filterConfirmedDevices(leased));
+        return UnreleasedEquipment.newBuilder()
+                .setDeviceCount(unreleased.getCardinality())
+                .setExpiryMillis(unreleased.stream()
+                        .mapToLong(deviceIndex -> endsMillis.get(deviceIndex) + OwnershipEnds.SKEW_MARGIN_MILLIS)
+                        .max()
+                        .orElse(0))
+                .build();
+    }
+}

@@ -1,0 +1,40 @@
+package io.gridshed.region.control;
+
+import io.gridshed.gateway.link.ConnectorHub;
+import io.gridshed.server.node.Futures;
+import io.gridshed.server.region.proto.ConnectedProcesses;
+import io.gridshed.server.region.proto.ConnectedProcessesRequest;
+import io.gridshed.server.region.proto.RegionConnectorServiceGrpc;
+import io.gridshed.server.region.proto.UnreleasedEquipment;
+import io.gridshed.server.region.proto.UnreleasedEquipmentRequest;
+import io.gridshed.server.rpc.RpcResponses;
+import io.grpc.stub.StreamObserver;
+
+/** Answers the center's questions about this region's connectors. */
+public final class RegionConnectorService extends RegionConnectorServiceGrpc.RegionConnectorServiceImplBase {
+    private final ConnectorHub hub;
+    private final EquipmentReleases releases;
+
+    public RegionConnectorService(ConnectorHub hub, EquipmentReleases releases) {
+        this.hub = hub;
+        this.releases = releases;
+    }
+
+    @Override
+    public void listConnectedProcesses(ConnectedProcessesRequest request, StreamObserver<ConnectedProcesses> response) {
+        RpcResponses.sendResponse(
+                response,
+                () -> ConnectedProcesses.newBuilder()
+                        .putAllAttachedDeviceCountByProcessId(hub.countAttachedDevices())
+                        .build());
+    }
+
+    @Override
+    public void findUnreleasedEquipment(
+            UnreleasedEquipmentRequest request, StreamObserver<UnreleasedEquipment> response) {
+        RpcResponses.sendResponse(response, () -> {
+            Futures.awaitResult(releases.control().startReadBarrier());
+            return releases.findUnreleased(request.getRestrictionId());
+        });
+    }
+}
