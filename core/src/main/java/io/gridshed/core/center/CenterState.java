@@ -21,6 +21,7 @@ import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
+import io.gridshed.core.region.FeederLimitStore;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
@@ -210,6 +211,9 @@ public final class CenterState {
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
                 wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
                 wrapAll(policies.listMappings(), SnapshotRecord.Builder::setMapping),
+                wrapAll(
+                        FeederLimitStore.splitLimits(policies.getFeederLimits()),
+                        SnapshotRecord.Builder::setFeederLimits),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
                 wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
@@ -237,6 +241,7 @@ public final class CenterState {
             case OUTBOX_ITEM -> outbox.putItem(record.getOutboxItem());
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
             case PROGRAM -> policies.putProgram(record.getProgram());
+            case FEEDER_LIMITS -> policies.putFeederLimits(record.getFeederLimits());
             case MAPPING -> policies.putMapping(record.getMapping());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
@@ -330,6 +335,7 @@ public final class CenterState {
             case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
+            case PUT_FEEDER_LIMITS -> policies.importFeederLimits(requestId, request.getPutFeederLimits());
             case PUT_MAPPING -> policies.putMapping(request.getPutMapping());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());

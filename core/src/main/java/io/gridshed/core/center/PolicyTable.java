@@ -4,15 +4,18 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.MappingRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.center.proto.UpdateProgram;
+import io.gridshed.core.region.FeederLimitStore;
+import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RevokeTokens;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The programs, tokens and column mappings, which apply to every region alike. */
+/** The programs, feeder limits, tokens and column mappings, which apply to every region alike. */
 public final class PolicyTable {
     private final CellTable cells;
     private final Outbox outbox;
@@ -20,6 +23,7 @@ public final class PolicyTable {
     private final Map<String, TokenRecord> tokens = new TreeMap<>();
 
     private final Map<String, MappingRecord> mappings = new TreeMap<>();
+    private final FeederLimitStore feederLimits = new FeederLimitStore();
 
     PolicyTable(CellTable cells, Outbox outbox) {
         this.cells = cells;
@@ -75,6 +79,21 @@ public final class PolicyTable {
         return defineProgram(requestId, program.build());
     }
 
+    /** Returns the rebound limits in watts, by feeder. */
+    public NavigableMap<String, Long> getFeederLimits() {
+        return feederLimits.getLimits();
+    }
+
+    Decision importFeederLimits(String requestId, FeederLimits changes) {
+        putFeederLimits(changes);
+        cells.getRegions().forEach(region -> sendFeederLimits(region, requestId, changes.getMaxReboundWattsMap()));
+        return Decisions.acceptForRegions(cells.getRegions());
+    }
+
+    void putFeederLimits(FeederLimits changes) {
+        feederLimits.putLimits(changes);
+    }
+
     Decision issueToken(TokenRecord token) {
         if (tokens.containsKey(token.getTokenId())) {
             return Decisions.refuseAsConflict("token_id=" + token.getTokenId() + " already exists");
@@ -91,12 +110,13 @@ public final class PolicyTable {
         return Decisions.acceptForRegions(cells.getRegions());
     }
 
-    /** Sends every revocation and program to a cell that has none. */
+    /** Sends every revocation, program and feeder limit to a cell that has none. */
     void sendAllPolicies(String region) {
         tokens.values().stream()
                 .filter(TokenRecord::getIsRevoked)
                 .forEach(token -> sendRevocation(region, "", token.getTokenId()));
         programs.values().forEach(program -> sendProgram(region, "", program));
+        sendFeederLimits(region, "", getFeederLimits());
     }
 
     void putProgram(Program program) {
@@ -117,5 +137,11 @@ public final class PolicyTable {
                 requestId,
                 RegistryChange.newBuilder()
                         .setRevokeTokens(RevokeTokens.newBuilder().addTokenIds(tokenId)));
+    }
+
+    private void sendFeederLimits(String region, String requestId, Map<String, Long> limits) {
+        FeederLimitStore.splitLimits(limits)
+                .forEach(part -> outbox.addChange(
+                        region, requestId, RegistryChange.newBuilder().setPutFeederLimits(part)));
     }
 }

@@ -31,6 +31,7 @@ final class RegionData {
     final DecisionCopyStore decisionCopies = new DecisionCopyStore();
     final FragmentAssembler fragments = new FragmentAssembler();
     final RevokedTokenStore revokedTokens = new RevokedTokenStore();
+    final FeederLimitStore feederLimits = new FeederLimitStore();
     final HeaderStore headerStore = new HeaderStore();
 
     RegionHeader getHeader() {
@@ -65,6 +66,7 @@ final class RegionData {
                 decisionCopies.captureParts(),
                 fragments.captureParts(),
                 revokedTokens.captureParts(),
+                feederLimits.captureParts(),
                 Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
     }
 
@@ -99,6 +101,7 @@ final class RegionData {
             case CANDIDATE_TABLE -> candidates.restoreTable(part.getCandidateTable());
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
             case REVOKED_TOKEN_ID -> revokedTokens.revokeToken(part.getRevokedTokenId());
+            case FEEDER_LIMITS -> feederLimits.putLimits(part.getFeederLimits());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
             case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());

@@ -76,6 +76,8 @@ public final class RegionInputs {
         checkRange("end_millis", spec.getEndMillis(), spec.getStartMillis(), MAX_TIME_MILLIS);
         checkDuration("restore_window_millis", spec.getRestoreWindowMillis());
         checkDuration("ramp_in_millis", spec.getRampInMillis());
+        checkDuration("precool_millis", spec.getPrecoolMillis());
+        checkDuration("min_window_millis", spec.getReturnLimits().getMinWindowMillis());
         checkArgument(!spec.hasPosition(), "position is set in a delivery");
         long previousEndMillis = Long.MIN_VALUE;
         for (EventStep step : spec.getStepsList()) {
@@ -206,6 +208,7 @@ public final class RegionInputs {
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD,
+                    PUT_FEEDER_LIMITS,
                     RELEASE_DEVICES,
                     NARROW_RESTRICTION,
                     REMOVE_RESTRICTIONS,

@@ -84,6 +84,9 @@ public interface RegionState {
     /** Returns the program with this name, or one without limits if none is defined. */
     Program getProgram(String name);
 
+    /** Returns the rebound limits in watts, by feeder. */
+    SortedMap<String, Long> getFeederLimits();
+
     /** Returns the event's newest regional result version that the center listed at the last rebuild, or 0. */
     int getListedResultVersion(String eventId);
 

@@ -250,6 +250,11 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
+    public SortedMap<String, Long> getFeederLimits() {
+        return data.feederLimits.getLimits();
+    }
+
+    @Override
     public int getListedResultVersion(String eventId) {
         return data.getHeader().getListedResultVersionsOrDefault(eventId, 0);
     }

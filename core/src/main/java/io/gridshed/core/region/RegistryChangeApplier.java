@@ -92,6 +92,7 @@ final class RegistryChangeApplier {
             case PUT_OWNERSHIP_LISTS -> ownership.putLists(change.getPutOwnershipLists());
             case RESTORE_EVENTS -> new RestoredEvents(data, context).restoreEvents(change.getRestoreEvents());
             case REDIRECT_DEVICES -> ownership.redirectDevices(change.getRedirectDevices());
+            case PUT_FEEDER_LIMITS -> data.feederLimits.putLimits(change.getPutFeederLimits());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->
                 result.mergeFrom(new RestrictionApplier(data, context)
