@@ -9,12 +9,12 @@ import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
-import io.gridshed.center.reconciliation.RegionLink;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RegionService;
+import io.gridshed.center.service.TopologyService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PageStore;
@@ -24,6 +24,7 @@ import io.gridshed.server.RunningNode;
 import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.http.Route;
+import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.rpc.RpcServer;
@@ -69,14 +70,15 @@ public final class CenterNode {
                 recorder -> context.startLog(LogKind.CENTER, recorder));
         closer.register(log::close);
         var links = new RegionLinks(context, settings.quoteTimeout());
-        for (RegionLink link : links.listLinks()) {
+        links.forEachLink(link -> {
             // Only the leader delivers, and it may be unable to call even its relays.
             log.addLeaderDuty(
                     "route-" + link.getRegion(), () -> link.getLastContact().isPresent() && !link.isCutOff());
-        }
+        });
         var clock = new CenterClock(context.timeSource(), links::listContacts);
         var replica = CenterReplica.createReplica(
                 stateMachine, log, clock, context.config().getRegionNames());
+        context.liveConfig().addListener(config -> replica.setRegions(config.getRegionNames()));
         closer.register(Reconciler.startReconciler(
                 context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.createServices(context, settings, replica, links);
@@ -106,6 +108,9 @@ public final class CenterNode {
                         services.audit()::recordRequest)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
+        routes.addAll(new TopologyService(context, settings, replica).createRoutes());
+        closer.register(TopologyFollower.startFollower(
+                context, () -> replica.readState(state -> state.getPolicies().getTopology()), logs)::close);
         return new RunningNode.OperatorApi(
                 routes, logs, services.audit()::recordAction, services.tokens()::isTokenRevoked);
     }
@@ -116,11 +121,10 @@ public final class CenterNode {
                 "gridshed.center.region.pending.changes", ClusterHealth.Region::pendingChangeCount,
                 "gridshed.center.region.pending.events",
                         health -> health.pendingEventIds().size());
-        for (String region : context.config().getRegionNames()) {
-            gauges.forEach((name, getValue) -> Gauge.builder(
-                            name, () -> getValue.applyAsDouble(regions.getRegionHealth(region)))
-                    .tag("region", region)
-                    .register(context.metrics()));
-        }
+        context.liveConfig()
+                .forEachRegion(region -> gauges.forEach((name, getValue) -> Gauge.builder(
+                                name, () -> getValue.applyAsDouble(regions.getRegionHealth(region)))
+                        .tag("region", region)
+                        .register(context.metrics())));
     }
 }

@@ -73,7 +73,7 @@ class UncheckedClockTest {
         var settings = new CenterSettings(TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 2, Duration.ofHours(8));
         OperatorRequest.Builder operation = OperatorRequest.newBuilder().setRequestId("create");
 
-        new EventQuoter(config, settings, replica, links)
+        new EventQuoter(() -> config, settings, replica, links)
                 .prepareCreation(
                         EventRequest.createRequest("E1", Scope.ALL, 1, Instant.ofEpochMilli(trueMillis + 10_800_000)),
                         operation);

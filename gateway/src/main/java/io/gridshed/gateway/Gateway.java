@@ -1,5 +1,6 @@
 package io.gridshed.gateway;
 
+import com.google.common.collect.Maps;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
@@ -22,7 +23,7 @@ import io.gridshed.server.node.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A cell node's gateway: its core and its device-facing ports. */
 public final class Gateway implements AutoCloseable {
@@ -50,9 +51,10 @@ public final class Gateway implements AutoCloseable {
         ClusterConfig config = context.config();
         ClusterSecrets secrets = context.secrets();
         byte[] deviceSecret = secrets.readDeviceSecret();
-        Map<String, NodeList> nodeLists = config.getRegionNames().stream()
-                .collect(Collectors.toUnmodifiableMap(
-                        region -> region, region -> BootstrapNodes.createNodeList(config, region)));
+        Map<String, NodeList> nodeLists = new ConcurrentHashMap<>();
+        context.liveConfig()
+                .addListener(newConfig -> nodeLists.putAll(Maps.toMap(
+                        newConfig.getRegionNames(), region -> BootstrapNodes.createNodeList(newConfig, region))));
         GatewaySettings settings =
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS);
 

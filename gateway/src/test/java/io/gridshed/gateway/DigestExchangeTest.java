@@ -6,6 +6,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestOutput;
+import io.gridshed.gateway.digest.DigestPeers;
 import io.gridshed.gateway.proto.Digest;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
@@ -77,7 +78,7 @@ class DigestExchangeTest {
         runSeconds(1);
 
         assertThat(findInformedNodes(7)).containsExactlyInAnyOrder(rankedNodes[1], rankedNodes[2]);
-        assertThat(nodes[rankedNodes[1]].findSynchronizedNodes(0)).isEqualTo(ALL_NODES & ~stoppedMask);
+        assertThat(nodes[rankedNodes[1]].getPeers().findSynchronizedNodes(0)).isEqualTo(ALL_NODES & ~stoppedMask);
     }
 
     @Test
@@ -85,14 +86,14 @@ class DigestExchangeTest {
         blockedMask = 1 << rankedNodes[0];
         confirmAt(rankedNodes[1], 0, 7);
         runSeconds(7);
-        assertThat(nodes[rankedNodes[2]].findSynchronizedNodes(0)).isEqualTo(ALL_NODES & ~blockedMask);
-        assertThat(nodes[rankedNodes[0]].hasRecentCopies(ALL_NODES)).isFalse();
+        assertThat(nodes[rankedNodes[2]].getPeers().findSynchronizedNodes(0)).isEqualTo(ALL_NODES & ~blockedMask);
+        assertThat(nodes[rankedNodes[0]].getPeers().hasRecentCopies(ALL_NODES)).isFalse();
 
         blockedMask = 0;
         runSeconds(2);
 
         assertThat(findInformedNodes(7)).contains(rankedNodes[0]);
-        assertThat(nodes[rankedNodes[2]].findSynchronizedNodes(0)).isEqualTo(ALL_NODES);
+        assertThat(nodes[rankedNodes[2]].getPeers().findSynchronizedNodes(0)).isEqualTo(ALL_NODES);
     }
 
     @Test
@@ -102,17 +103,17 @@ class DigestExchangeTest {
 
         nodes[rankedNodes[0]] = createNode(rankedNodes[0]);
         connectNode(rankedNodes[0]);
-        assertThat(nodes[rankedNodes[0]].hasRecentCopies(ALL_NODES)).isFalse();
+        assertThat(nodes[rankedNodes[0]].getPeers().hasRecentCopies(ALL_NODES)).isFalse();
         runSeconds(2);
 
-        assertThat(nodes[rankedNodes[0]].hasRecentCopies(ALL_NODES)).isTrue();
+        assertThat(nodes[rankedNodes[0]].getPeers().hasRecentCopies(ALL_NODES)).isTrue();
         assertThat(findInformedNodes(7)).containsExactlyInAnyOrder(rankedNodes[0], rankedNodes[1]);
     }
 
     @Test
     void restartedNodeDisplacesNoNodeFromWhichItHasYetToCopy() {
         nodes[5] = createNode(5);
-        nodes[0].addSubscription(5).closeStream();
+        nodes[0].getPeers().addSubscription(5).closeStream();
         for (int peerIndex = 1; peerIndex < 5; peerIndex++) {
             openStream(5, peerIndex);
             openStream(peerIndex, 5);
@@ -120,7 +121,7 @@ class DigestExchangeTest {
 
         runSeconds(2);
 
-        assertThat(nodes[1].findSynchronizedNodes(0)).isEqualTo(0b011111);
+        assertThat(nodes[1].getPeers().findSynchronizedNodes(0)).isEqualTo(0b011111);
     }
 
     @Test
@@ -149,8 +150,8 @@ class DigestExchangeTest {
     }
 
     private void openStream(int senderIndex, int receiverIndex) {
-        DigestExchange.Subscription subscription = nodes[receiverIndex].addSubscription(senderIndex);
-        var _ = nodes[senderIndex].addSubscriber(receiverIndex, new DigestOutput() {
+        DigestPeers.Subscription subscription = nodes[receiverIndex].getPeers().addSubscription(senderIndex);
+        var _ = nodes[senderIndex].getPeers().addSubscriber(receiverIndex, new DigestOutput() {
             @Override
             public boolean isReady() {
                 return !NodeRanks.containsNode(blockedMask, receiverIndex);

@@ -24,6 +24,7 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
 import io.gridshed.server.archive.ArchivedLog;
 import io.gridshed.server.http.Route;
+import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.grpc.BindableService;
@@ -108,6 +109,8 @@ public final class RegionNode {
         adapters.startRpcServer(context, connectorHub, services, closer);
 
         routes.addAll(control.createRoutes());
+        closer.register(
+                TopologyFollower.startFollower(context, () -> state.getHeader().getTopology(), logs)::close);
         return new RunningNode.OperatorApi(
                 routes, logs, control.getAuditRecorder(), new CellRevocations(state, context.channels()));
     }

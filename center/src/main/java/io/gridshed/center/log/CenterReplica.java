@@ -29,8 +29,8 @@ public final class CenterReplica {
     private final CenterStateMachine stateMachine;
     private final ReplicatedLog log;
     private final TimeSource timeSource;
-    private final List<String> regions;
     private final LargeRequestGate largeRequests = new LargeRequestGate();
+    private volatile List<String> regions;
     private volatile boolean isLeader;
     private volatile Function<Decision, CompletableFuture<?>> decisionProtector = CompletableFuture::completedFuture;
 
@@ -52,6 +52,10 @@ public final class CenterReplica {
             Thread.startVirtualThread(replica::signalChange);
         });
         return replica;
+    }
+
+    public void setRegions(List<String> newRegions) {
+        regions = newRegions;
     }
 
     /** Leadership only decides which node delivers. Two nodes that deliver at once do no harm. */

@@ -65,7 +65,7 @@ public final class OpenAdr implements AutoCloseable {
             TokenService tokens,
             Function<String, List<ResultVersion>> getVersions) {
         var openAdr = new OpenAdr(
-                context, replica, new EventQuoter(context.config(), centerSettings, replica, links), getVersions);
+                context, replica, new EventQuoter(context::config, centerSettings, replica, links), getVersions);
         try {
             openAdr.startParts(centerSettings.deliveryTimeout(), tokens);
         } catch (RuntimeException e) {

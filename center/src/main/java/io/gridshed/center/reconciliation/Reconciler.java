@@ -31,14 +31,14 @@ public final class Reconciler implements AutoCloseable {
         tasks.repeatTask(EVENT_DELIVERY_TASK, Duration.ZERO, eventDeliverer::startDeliveries);
         tasks.repeatTask("share-rebalancing", rebalanceInterval, new ShareRebalancer(replica, links)::rebalanceEvents);
         tasks.repeatTask("ownership-upgrade", STATUS_INTERVAL, new OwnershipUpgrade(replica, links)::finalizeLists);
-        for (RegionLink link : links.listLinks()) {
+        links.forEachLink(link -> {
             var supervisor = new CellSupervisor(replica, link);
             tasks.repeatTask("cell-supervision-" + link.getRegion(), STATUS_INTERVAL, supervisor::inspectCell);
             tasks.repeatTask(
                     "outbox-delivery-" + link.getRegion(),
                     Duration.ZERO,
                     new OutboxDeliverer(replica, link, supervisor)::deliverItems);
-        }
+        });
         return reconciler;
     }
 

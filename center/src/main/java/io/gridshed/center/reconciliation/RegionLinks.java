@@ -1,22 +1,22 @@
 package io.gridshed.center.reconciliation;
 
+import com.google.common.collect.ImmutableMap;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
-import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.node.Futures;
+import io.gridshed.server.node.LiveConfig;
 import io.gridshed.server.node.NodeContext;
-import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class RegionLinks {
     private static final Logger LOG = LoggerFactory.getLogger(RegionLinks.class);
 
-    private final Map<String, RegionLink> links = new LinkedHashMap<>();
+    private final LiveConfig liveConfig;
+    private volatile ImmutableMap<String, RegionLink> links = ImmutableMap.of();
 
     /**
      * The result of calling several regions.
@@ -37,14 +38,21 @@ public final class RegionLinks {
             SortedMap<String, R> byRegion, List<String> unreachableRegions, List<String> overloadedRegions) {}
 
     public RegionLinks(NodeContext context, Duration callTimeout) {
-        this(context.config().getRegionNames(), context.channels()::getSiteClient, context.timeSource(), callTimeout);
+        liveConfig = context.liveConfig();
+        liveConfig.forEachRegion(region -> addLink(
+                new RegionLink(region, context.channels().getSiteClient(region), context.timeSource(), callTimeout)));
     }
 
-    public RegionLinks(
-            List<String> regions, Function<String, SiteCaller> getCaller, TimeSource timeSource, Duration callTimeout) {
-        for (String region : regions) {
-            links.put(region, new RegionLink(region, getCaller.apply(region), timeSource, callTimeout));
-        }
+    private synchronized void addLink(RegionLink link) {
+        links = ImmutableMap.<String, RegionLink>builder()
+                .putAll(links)
+                .put(link.getRegion(), link)
+                .buildOrThrow();
+    }
+
+    /** Calls {@code listener} once for the link of each present or future region. */
+    public void forEachLink(Consumer<RegionLink> listener) {
+        liveConfig.forEachRegion(region -> listener.accept(getLink(region)));
     }
 
     public List<RegionLink> listLinks() {

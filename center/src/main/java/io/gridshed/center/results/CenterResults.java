@@ -58,7 +58,7 @@ public final class CenterResults implements AutoCloseable {
         this.audit = audit;
         tasks = context.createTaskRunner();
         regionClients = region -> RegionResultsClient.connectToRegion(context, region);
-        collector = new VersionCollector(versions, context.config().getRegionNames(), regionClients);
+        collector = new VersionCollector(versions, () -> context.config().getRegionNames(), regionClients);
     }
 
     /** @param chains the state that applies the entries of {@code log} */

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -52,7 +53,7 @@ final class VersionCollector {
     private record Share(String eventId, String region) {}
 
     private final EventVersions versions;
-    private final List<String> allRegions;
+    private final Supplier<List<String>> listRegions;
     private final Function<String, RegionResultsClient> regionClients;
 
     /** When the background task first saw a regional version that the center does not list yet. */
@@ -67,9 +68,11 @@ final class VersionCollector {
                     entry -> EventVersions.parseEventManifest(entry).manifest()));
 
     VersionCollector(
-            EventVersions versions, List<String> allRegions, Function<String, RegionResultsClient> regionClients) {
+            EventVersions versions,
+            Supplier<List<String>> listRegions,
+            Function<String, RegionResultsClient> regionClients) {
         this.versions = versions;
-        this.allRegions = allRegions;
+        this.listRegions = listRegions;
         this.regionClients = regionClients;
     }
 
@@ -171,14 +174,13 @@ final class VersionCollector {
         Map<String, EventManifest> newestByEventId = Maps.uniqueIndex(
                 Lists.transform(versions.chains().listNewestVersions(""), parsedManifests::getUnchecked),
                 EventManifest::eventId);
-        Map<String, List<PublishedManifest<RegionalManifest>>> additionsByEventId =
-                callRegions(
-                                allRegions,
-                                region -> fetchAdditions(region, newestByEventId),
-                                new ConcurrentLinkedQueue<>())
-                        .stream()
-                        .collect(Collectors.groupingBy(
-                                regional -> regional.manifest().eventId(), TreeMap::new, Collectors.toList()));
+        Map<String, List<PublishedManifest<RegionalManifest>>> additionsByEventId = callRegions(
+                        listRegions.get(),
+                        region -> fetchAdditions(region, newestByEventId),
+                        new ConcurrentLinkedQueue<>())
+                .stream()
+                .collect(Collectors.groupingBy(
+                        regional -> regional.manifest().eventId(), TreeMap::new, Collectors.toList()));
         pendingSinceMillis.keySet().retainAll(additionsByEventId.keySet());
         long nowMillis = getMonotonicMillis();
         additionsByEventId.forEach((eventId, additions) -> {

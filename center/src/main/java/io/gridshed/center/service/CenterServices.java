@@ -28,8 +28,8 @@ public record CenterServices(
     public static CenterServices createServices(
             NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         return new CenterServices(
-                new EventService(context.config(), settings, replica, links),
-                new DeviceService(context.config(), context.secrets().readDeviceSecret(), settings, replica),
+                new EventService(context::config, settings, replica, links),
+                new DeviceService(context::config, context.secrets().readDeviceSecret(), settings, replica),
                 new DeviceImporter(context, settings, replica, links),
                 new ExemptionService(settings, replica),
                 new ExemptionImporter(context, settings, replica, links),

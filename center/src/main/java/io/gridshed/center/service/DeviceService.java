@@ -9,6 +9,7 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.BootstrapNodes;
+import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.MoveRequest;
@@ -17,28 +18,38 @@ import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Moves and removes devices, and manages their keys. */
 public final class DeviceService {
-    private final ClusterConfig config;
+    private final Supplier<ClusterConfig> getConfig;
     private final byte[] deviceSecret;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RequestRunner runner;
 
-    public DeviceService(ClusterConfig config, byte[] deviceSecret, CenterSettings settings, CenterReplica replica) {
-        this.config = config;
+    public DeviceService(
+            Supplier<ClusterConfig> getConfig, byte[] deviceSecret, CenterSettings settings, CenterReplica replica) {
+        this.getConfig = getConfig;
         this.deviceSecret = deviceSecret;
         this.settings = settings;
         this.replica = replica;
@@ -46,8 +57,76 @@ public final class DeviceService {
     }
 
     public OperationResponse moveDevices(Caller caller, MoveRequest request) {
-        config.getRegion(request.destinationRegion());
-        return releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
+        getConfig.get().getRegion(request.destinationRegion());
+        return request.deviceIds().isEmpty()
+                ? moveLabelledDevices(caller, request)
+                : releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
+    }
+
+    /** Commits one part per range of device indexes, under a key of that range, so that a repeated request resumes. */
+    private OperationResponse moveLabelledDevices(Caller caller, MoveRequest request) {
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        RoaringBitmap devices = RoaringBitmap.or(
+                findLabelledDevices(DeviceField.FEEDER, "feeders", request.feeders()),
+                findLabelledDevices(DeviceField.SUBSTATION, "substations", request.substations()));
+        runner.commitRequest(caller, "move_devices", request, operation -> operation.setIsRepeatable(true));
+        List<Decision> parts = new ArrayList<>();
+        for (long startIndex = 0; startIndex < directory.getDeviceCount(); startIndex += Checks.MAX_ID_COUNT) {
+            List<String> deviceIds = devices.selectRange(startIndex, startIndex + Checks.MAX_ID_COUNT).stream()
+                    .filter(index -> !directory.getFinalRegion(index).isEmpty())
+                    .mapToObj(directory::getDeviceId)
+                    .toList();
+            if (!deviceIds.isEmpty()) {
+                // No client's key has a space.
+                parts.add(runner.commitRequest(
+                        new Caller(caller.principal(), caller.requestId() + " " + startIndex, caller.tokenId()),
+                        "move_devices",
+                        request,
+                        operation -> operation
+                                .getReleaseDevicesBuilder()
+                                .addAllDeviceIds(deviceIds)
+                                .setDestinationRegion(request.destinationRegion())));
+            }
+        }
+        return awaitParts(caller, parts);
+    }
+
+    private RoaringBitmap findLabelledDevices(DeviceField field, String parameter, List<String> names) {
+        return replica.readState(state -> {
+            List<String> unknownNames =
+                    state.getDirectory().matchLabels(field, names).unknownLabels();
+            Checks.checkInput(unknownNames.isEmpty(), "No device has " + parameter + "=" + unknownNames);
+            return state.getDirectory().findLabelledDevices(field, names);
+        });
+    }
+
+    private OperationResponse awaitParts(Caller caller, List<Decision> parts) {
+        long deadlineNanos = replica.getTimeSource().getMonotonicNanos()
+                + settings.exemptionTimeout().toNanos();
+        Set<String> effectiveRegions = new TreeSet<>();
+        Set<String> pendingRegions = new TreeSet<>();
+        NavigableSet<Instant> effectiveTimes = new TreeSet<>();
+        for (Decision part : parts) {
+            OperationResponse response = awaitRelease(
+                    part,
+                    Duration.ofNanos(
+                            Math.max(0, deadlineNanos - replica.getTimeSource().getMonotonicNanos())));
+            effectiveRegions.addAll(response.effectiveRegions());
+            pendingRegions.addAll(response.pendingRegions());
+            Optional.ofNullable(response.effectiveAt()).ifPresent(effectiveTimes::add);
+        }
+        effectiveRegions.removeAll(pendingRegions);
+        boolean isPending = !pendingRegions.isEmpty();
+        var response = new OperationResponse(
+                isPending ? Outcome.PENDING : Outcome.ACKNOWLEDGED,
+                caller.requestId(),
+                isPending ? "The move continues; repeat the request to check." : null,
+                null,
+                null,
+                List.copyOf(effectiveRegions),
+                List.copyOf(pendingRegions),
+                List.of());
+        return isPending || effectiveTimes.isEmpty() ? response : response.withEffectiveAt(effectiveTimes.last());
     }
 
     public OperationResponse removeDevices(Caller caller, DeviceListRequest request) {
@@ -79,7 +158,7 @@ public final class DeviceService {
             throws IOException {
         String selectedRegion = request.region();
         if (selectedRegion != null) {
-            config.getRegion(selectedRegion);
+            getConfig.get().getRegion(selectedRegion);
         }
         DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
         List<String> deviceIds = request.deviceIds();
@@ -99,8 +178,8 @@ public final class DeviceService {
                 request,
                 operation -> operation.addAllSubjectDeviceIds(requireNonNullElse(deviceIds, List.of())));
         Map<String, String> bootstrapNodes = Maps.toMap(
-                config.getRegionNames(),
-                region -> BootstrapNodes.createNodeList(config, region).toString());
+                getConfig.get().getRegionNames(),
+                region -> BootstrapNodes.createNodeList(getConfig.get(), region).toString());
         var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
         for (int index : indexes) {
             String finalRegion = directory.getFinalRegion(index);
@@ -132,7 +211,11 @@ public final class DeviceService {
                         .getReleaseDevicesBuilder()
                         .addAllDeviceIds(deviceIds)
                         .setDestinationRegion(destination));
-        OperationResponse response = runner.awaitDelivery(decision, settings.exemptionTimeout());
+        return awaitRelease(decision, settings.exemptionTimeout());
+    }
+
+    private OperationResponse awaitRelease(Decision decision, Duration timeout) {
+        OperationResponse response = runner.awaitDelivery(decision, timeout);
         long effectiveMillis = replica.readState(state -> state.findDecision(decision.getRequestId()))
                 .orElse(decision)
                 .getEffectiveMillis();

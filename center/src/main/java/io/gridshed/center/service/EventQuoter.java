@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,7 @@ public final class EventQuoter {
     /** A start up to this long ago means now. An older one is more likely in the wrong time zone. */
     private static final Duration MAX_START_AGE = Duration.ofMinutes(5);
 
-    private final ClusterConfig config;
+    private final Supplier<ClusterConfig> getConfig;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
@@ -70,8 +71,9 @@ public final class EventQuoter {
     /** The regions that hold devices in an event's scope or, if there are none, the reason. */
     private record ScopeResolution(Set<String> regions, Optional<String> error) {}
 
-    public EventQuoter(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
-        this.config = config;
+    public EventQuoter(
+            Supplier<ClusterConfig> getConfig, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+        this.getConfig = getConfig;
         this.settings = settings;
         this.replica = replica;
         this.links = links;
@@ -347,8 +349,10 @@ public final class EventQuoter {
     /** Leaves out the regions without the named feeders and substations, so that their state cannot delay the event. */
     private ScopeResolution resolveScope(EventRecord draft) {
         draft.getNamedRegionsList().forEach(links::getLink);
-        Set<String> regions =
-                new TreeSet<>(draft.getNamedRegionsCount() > 0 ? draft.getNamedRegionsList() : config.getRegionNames());
+        Set<String> regions = new TreeSet<>(
+                draft.getNamedRegionsCount() > 0
+                        ? draft.getNamedRegionsList()
+                        : getConfig.get().getRegionNames());
         EventScope scope = draft.getScope();
         if (!hasLabels(scope)) {
             return new ScopeResolution(regions, Optional.empty());
@@ -394,7 +398,7 @@ public final class EventQuoter {
         int deviceCount = SupplyCurve.countDevicesNeeded(quote, (double) shareWatts);
         return new EventPreview.Region(
                 region,
-                config.getRegion(region).timeZone(),
+                getConfig.get().getRegion(region).timeZone(),
                 RegionViews.toMegawatts(shareWatts),
                 RegionViews.toMegawatts(quote.getCapacityWatts()),
                 quote.getHourlyCapacityWattsList().stream()

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Previews, creates, amends, cancels and reads events. */
 public final class EventService {
@@ -51,15 +52,18 @@ public final class EventService {
     private final UnfinishedEventFilter unfinishedEvents;
     private final long roundIntervalMillis;
 
-    public EventService(ClusterConfig config, CenterSettings settings, CenterReplica replica, RegionLinks links) {
+    public EventService(
+            Supplier<ClusterConfig> getConfig, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.settings = settings;
         this.replica = replica;
         this.links = links;
         runner = new RequestRunner(replica);
-        quoter = new EventQuoter(config, settings, replica, links);
+        quoter = new EventQuoter(getConfig, settings, replica, links);
         roundIntervalMillis = Math.max(
                 1,
-                config.getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT)
+                getConfig
+                        .get()
+                        .getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT)
                         .roundInterval()
                         .toMillis());
         statusCache = new EventStatusCache(replica.getTimeSource());

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class ExemptionImporter {
     private static final int ROWS_PER_PROGRESS_REPORT = 2000;
     private static final int MAX_LOGGED_LINE_COUNT = 1000;
 
-    private final List<ZoneId> zones;
+    private final Supplier<List<ZoneId>> listZones;
 
     private final CenterSettings settings;
     private final CenterReplica replica;
@@ -63,7 +64,7 @@ public final class ExemptionImporter {
     ExemptionImporter(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.links = links;
 
-        zones = context.config().regions().stream()
+        listZones = () -> context.config().regions().stream()
                 .map(RegionConfig::timeZone)
                 .distinct()
                 .toList();
@@ -83,7 +84,7 @@ public final class ExemptionImporter {
         }
         try (CsvReader reader = upload.openReader(ExemptionFileParser.REQUIRED_COLUMNS)) {
             DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-            var parser = new ExemptionFileParser(reader, zones);
+            var parser = new ExemptionFileParser(reader, listZones.get());
             List<ExemptionFileParser.Row> rows = parser.parseRows(
                     directory, ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             var run = new ImportRun(lifecycle, reader.getIgnoredColumns());

@@ -2,14 +2,13 @@ package io.gridshed.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
-import io.gridshed.client.config.NodePort;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.SystemTimeSource;
@@ -18,27 +17,15 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Callable;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "add-node",
-        description = "Add a node to cluster.yaml and issue its certificate. 'log set-members' makes it a member.")
-final class AddNodeCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec command;
-
-    @Mixin
-    private DataDirectoryOption dataDirectory;
-
+        description = "Add a node to the running cluster, and issue its certificate. It joins its site when it starts.")
+final class AddNodeCommand extends TopologyChangeCommand {
     @Parameters(paramLabel = "ID", description = "An identifier that no node has had.")
     private String nodeId;
 
@@ -77,9 +64,7 @@ final class AddNodeCommand implements Callable<Integer> {
     private @Nullable String replacedNodeId;
 
     @Override
-    public Integer call() throws IOException {
-        ClusterDirectory directory = dataDirectory.getClusterDirectory();
-        ClusterConfig config = directory.readConfig();
+    int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
         config.checkSite(site);
         Checks.checkInput(
                 !Files.exists(directory.getSecrets().getNodeCertificateFile(nodeId)),
@@ -115,31 +100,34 @@ final class AddNodeCommand implements Callable<Integer> {
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException("Invalid node: " + e.getMessage(), e);
         }
+        OperationResponse response = TopologyPublisher.publishTopology(directory, newConfig);
         SecretGenerator.issueNodeCertificate(directory.getSecrets(), node, SystemTimeSource.INSTANCE.getInstant());
-        directory.writeConfig(newConfig);
         if (replacedSoleVoter != null) {
             PendingReplacement.markNode(directory, replacedSoleVoter, node);
         }
-        command.commandLine()
-                .getOut()
-                .printf(
-                        "Added %s at %s. Start it, then run 'gridshed log set-members --site %s'.%n",
-                        nodeId, node.getOperatorUri(), site);
+        printOutcome(
+                response,
+                "Added %s at %s. Start it%s."
+                        .formatted(
+                                nodeId,
+                                node.getOperatorUri(),
+                                replacedSoleVoter == null
+                                        ? ""
+                                        : ", then retire " + replacedSoleVoter.id()
+                                                + " with 'gridshed log set-members --site " + site + "'"));
         return ExitStatus.SUCCESS;
     }
 
     /** The ports of a replaced node count as used, because its peers dial them until the membership has changed. */
     private NodeConfig createNode(ClusterConfig config) {
         NodeConfig sibling = config.getSiteNodes(site).getFirst();
-        IntPredicate isUnused = port -> config.nodes().stream()
-                .noneMatch(other -> other.host().equals(host) && Math.abs(other.basePort() - port) < NodePort.COUNT);
-        int port = basePort != null
-                ? basePort
-                : IntStream.iterate(sibling.basePort(), previous -> previous + NodePort.COUNT)
-                        .filter(isUnused)
-                        .findFirst()
-                        .orElseThrow();
-        checkArgument(isUnused.test(port), "--base-port=%s overlaps the ports of another node on host=%s", port, host);
+        int port = ClusterLayout.findUnusedPorts(
+                config.nodes(), config.connectors(), host, Objects.requireNonNullElse(basePort, sibling.basePort()));
+        checkArgument(
+                basePort == null || basePort == port,
+                "--base-port=%s overlaps the ports of another node on host=%s",
+                basePort,
+                host);
         return new NodeConfig(
                 nodeId,
                 site,
@@ -148,7 +136,7 @@ final class AddNodeCommand implements Callable<Integer> {
                         : zone,
                 isNonVoter ? NodeConfig.Role.NON_VOTER : NodeConfig.Role.VOTER,
                 host,
-                host.equals(ClusterLayout.LOOPBACK_ADDRESS) ? host : ClusterLayout.WILDCARD_ADDRESS,
+                ClusterLayout.selectBindHost(host),
                 Objects.requireNonNullElse(publicHost, host),
                 port);
     }

@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
             StatusCommand.class,
             DownCommand.class,
             BundleCommand.class,
-            AddNodeCommand.class
+            AddNodeCommand.class,
+            ApplyCommand.class,
+            TopologyCommand.class
         })
 public final class ClusterCommand {}

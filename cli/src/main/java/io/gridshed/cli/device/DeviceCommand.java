@@ -130,9 +130,20 @@ public final class DeviceCommand {
         @Option(names = "--to", required = true, paramLabel = "REGION", description = "The destination.")
         private String destinationRegion = "";
 
+        @Option(names = "--feeder", paramLabel = "NAME", description = "Every device of this feeder. May be repeated.")
+        private List<String> feeders = new ArrayList<>();
+
+        @Option(
+                names = "--substation",
+                paramLabel = "NAME",
+                description = "Every device of this substation. May be repeated.")
+        private List<String> substations = new ArrayList<>();
+
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
-            return client.moveDevices(idempotencyKey, new MoveRequest(selection.readDeviceIds(), destinationRegion));
+            return client.moveDevices(
+                    idempotencyKey,
+                    new MoveRequest(selection.readDeviceIds(), destinationRegion, feeders, substations));
         }
     }
 

@@ -3,6 +3,7 @@ package io.gridshed.cli.log;
 import static java.util.Objects.requireNonNull;
 
 import io.gridshed.cli.cluster.PendingReplacement;
+import io.gridshed.cli.cluster.TopologyPublisher;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.ClusterConfig;
@@ -50,16 +51,24 @@ public final class LogCommand {
         int exitStatus = sendMembers(directory, config, site);
         NodeConfig replaced =
                 PendingReplacement.findMarkedVoter(directory, config, site).orElse(null);
-        if (replaced == null || exitStatus != ExitStatus.SUCCESS) {
-            return exitStatus;
+        if (replaced != null && exitStatus == ExitStatus.SUCCESS) {
+            exitStatus = removeVoter(directory, config, replaced);
         }
+        if (exitStatus == ExitStatus.SUCCESS) {
+            getErr().println(TopologyPublisher.describeOutcome(
+                    TopologyPublisher.publishTopology(directory, directory.readConfig())));
+        }
+        return exitStatus;
+    }
+
+    private int removeVoter(ClusterDirectory directory, ClusterConfig config, NodeConfig replaced) throws IOException {
         ClusterConfig newConfig = config.withNodes(
                 config.nodes().stream().filter(node -> !node.equals(replaced)).toList());
         // From here on, a repeated command must not make the replaced voter a member again.
         directory.writeConfig(newConfig);
         PendingReplacement.deleteMark(directory, replaced);
         getErr().println("Removed " + replaced.id() + " from cluster.yaml. Install new bundles before any restart.");
-        return sendMembers(directory, newConfig, site);
+        return sendMembers(directory, newConfig, replaced.site());
     }
 
     private int sendMembers(ClusterDirectory directory, ClusterConfig config, String site) {

@@ -1,6 +1,7 @@
 package io.gridshed.cli.region;
 
 import io.gridshed.cli.backup.InitCellCommand;
+import io.gridshed.cli.cluster.AddRegionCommand;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.OperatorCommand;
@@ -21,9 +22,10 @@ import picocli.CommandLine.Parameters;
 /** {@code gridshed region}. */
 @Command(
         name = "region",
-        description = "Show the health of the regions, and rebuild a lost cell.",
+        description = "Show the health of the regions, add one, and rebuild a lost cell.",
         subcommands = {
             RegionCommand.ShowStatus.class,
+            AddRegionCommand.class,
             InitCellCommand.class,
             RegionCommand.Rebuild.class,
             RegionCommand.ResetTime.class

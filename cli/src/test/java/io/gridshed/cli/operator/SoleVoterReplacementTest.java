@@ -84,15 +84,14 @@ class SoleVoterReplacementTest {
                         ? haltCauses.add((Throwable) arguments[0])
                         : method.invoke(context.runtime(), arguments));
         closer.register(RegionNode.startNode(new NodeContext(
-                context.config(),
+                context.liveConfig(),
                 context.node(),
                 context.secrets(),
                 context.dataDirectory(),
                 context.timeSource(),
                 context.channels(),
                 context.metrics(),
-                runtime,
-                context.knownNodes())));
+                runtime)));
         return haltCauses;
     }
 }

@@ -210,6 +210,8 @@ public final class CenterState {
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
                 wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
                 wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
+                wrapAll(List.of(policies.getTopology()), SnapshotRecord.Builder::setTopology)
+                        .filter(record -> record.getTopology().getVersion() > 0),
                 wrapAll(policies.listMappings(), SnapshotRecord.Builder::setMapping),
                 wrapAll(
                         FeederLimitStore.splitLimits(policies.getFeederLimits()),
@@ -242,6 +244,7 @@ public final class CenterState {
             case RESTRICTION -> coverage.putRecord(record.getRestriction());
             case PROGRAM -> policies.putProgram(record.getProgram());
             case FEEDER_LIMITS -> policies.putFeederLimits(record.getFeederLimits());
+            case TOPOLOGY -> policies.putTopology(record.getTopology());
             case MAPPING -> policies.putMapping(record.getMapping());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
@@ -336,6 +339,7 @@ public final class CenterState {
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());
             case PUT_FEEDER_LIMITS -> policies.importFeederLimits(requestId, request.getPutFeederLimits());
+            case PUT_TOPOLOGY -> policies.changeTopology(requestId, request.getPutTopology());
             case PUT_MAPPING -> policies.putMapping(request.getPutMapping());
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());

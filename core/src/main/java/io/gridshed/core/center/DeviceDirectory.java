@@ -146,6 +146,11 @@ public final class DeviceDirectory {
         return indexes.stream().mapToObj(this::getDeviceId).toList();
     }
 
+    /** Returns the indexes of the devices, removed ones included, whose {@code field} is one of {@code names}. */
+    public RoaringBitmap findLabelledDevices(DeviceField field, Collection<String> names) {
+        return table.findDevicesByName(field, names);
+    }
+
     /** Finds the devices whose home, substation or feeder is one of {@code names}. */
     public LabelMatch matchLabels(DeviceField field, Collection<String> names) {
         var matchedLocations = new BitSet();

@@ -9,13 +9,14 @@ import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RevokeTokens;
+import io.gridshed.core.region.proto.TopologyRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The programs, feeder limits, tokens and column mappings, which apply to every region alike. */
+/** The topology, programs, feeder limits, tokens and column mappings, which apply to every region alike. */
 public final class PolicyTable {
     private final CellTable cells;
     private final Outbox outbox;
@@ -24,6 +25,7 @@ public final class PolicyTable {
 
     private final Map<String, MappingRecord> mappings = new TreeMap<>();
     private final FeederLimitStore feederLimits = new FeederLimitStore();
+    private TopologyRecord topology = TopologyRecord.getDefaultInstance();
 
     PolicyTable(CellTable cells, Outbox outbox) {
         this.cells = cells;
@@ -48,6 +50,30 @@ public final class PolicyTable {
     Decision putMapping(MappingRecord mapping) {
         mappings.compute(mapping.getName(), (_, _) -> mapping.getJson().isEmpty() ? null : mapping);
         return Decision.getDefaultInstance();
+    }
+
+    public TopologyRecord getTopology() {
+        return topology;
+    }
+
+    Decision changeTopology(String requestId, TopologyRecord newTopology) {
+        if (newTopology.getVersion() <= topology.getVersion() && !newTopology.equals(topology)) {
+            return Decisions.refuseAsConflict("The cluster already has topology_version=" + topology.getVersion()
+                    + ". Copy it, with the regions and nodes of 'gridshed cluster topology', into cluster.yaml first.");
+        }
+        putTopology(newTopology);
+        cells.getRegions().forEach(region -> sendTopology(region, requestId));
+        return Decisions.acceptForRegions(cells.getRegions());
+    }
+
+    void putTopology(TopologyRecord newTopology) {
+        topology = newTopology;
+    }
+
+    private void sendTopology(String region, String requestId) {
+        if (topology.getVersion() > 0) {
+            outbox.addChange(region, requestId, RegistryChange.newBuilder().setPutTopology(topology));
+        }
     }
 
     public Optional<TokenRecord> findToken(String tokenId) {
@@ -112,6 +138,7 @@ public final class PolicyTable {
 
     /** Sends every revocation, program and feeder limit to a cell that has none. */
     void sendAllPolicies(String region) {
+        sendTopology(region, "");
         tokens.values().stream()
                 .filter(TokenRecord::getIsRevoked)
                 .forEach(token -> sendRevocation(region, "", token.getTokenId()));

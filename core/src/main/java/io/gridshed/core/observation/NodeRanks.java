@@ -73,6 +73,10 @@ public final class NodeRanks {
         }
     }
 
+    public DeviceRegistry getRegistry() {
+        return registry;
+    }
+
     public NodeList getNodeList() {
         return nodeList;
     }

@@ -5,6 +5,7 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.TimePeriod;
+import io.gridshed.core.region.proto.TopologyRecord;
 import java.time.Instant;
 
 /**
@@ -50,6 +51,12 @@ final class HeaderStore {
 
     void raiseEpoch(long epoch) {
         header = header.toBuilder().setEpoch(Math.max(epoch, header.getEpoch())).build();
+    }
+
+    void raiseTopology(TopologyRecord topology) {
+        if (topology.getVersion() > header.getTopology().getVersion()) {
+            header = header.toBuilder().setTopology(topology).build();
+        }
     }
 
     void raiseFenceEpoch(long epoch) {

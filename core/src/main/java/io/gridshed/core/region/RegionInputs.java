@@ -213,6 +213,7 @@ public final class RegionInputs {
                     NARROW_RESTRICTION,
                     REMOVE_RESTRICTIONS,
                     REVOKE_TOKENS,
+                    PUT_TOPOLOGY,
                     STORE_DECISION_COPY -> {}
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("The registry change is empty");
         }

@@ -105,6 +105,7 @@ final class RegistryChangeApplier {
                         change.getNarrowRestriction(),
                         data.findOwnedDevices(change.getNarrowRestriction().getDeviceIdsList(), _ -> {}));
             case REVOKE_TOKENS -> change.getRevokeTokens().getTokenIdsList().forEach(data.revokedTokens::revokeToken);
+            case PUT_TOPOLOGY -> data.headerStore.raiseTopology(change.getPutTopology());
             case EARLY_COPIES ->
                 change.getEarlyCopies().getChangesList().stream()
                         .filter(copy ->

@@ -1,14 +1,12 @@
 package io.gridshed.gateway.digest;
 
-import com.google.common.primitives.Ints;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.NodeRanks;
-import io.gridshed.core.observation.ObservationCodec;
 import io.gridshed.core.time.TimeSource;
-import io.gridshed.gateway.proto.Digest;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
@@ -16,21 +14,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Routes what this node hears from a device to the nodes that need it: the device's replicas, and its other serving node.
- * Unless a node or link has failed, that is one peer. It also tracks which nodes hold each other's observations.
+ * Unless a node or link has failed, that is one peer.
  *
  * <p>It has no sockets or threads. One thread at a time calls {@link #sendDigests}; the other methods are thread-safe.
  */
@@ -41,64 +30,55 @@ public final class DigestExchange {
     /** The same once the urgency listener was called. A standby must learn of a confirmation well within its delay. */
     public static final Duration URGENT_INTERVAL = Duration.ofMillis(80);
 
-    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration COPY_LIFETIME = SILENCE_TIMEOUT.multipliedBy(2);
     private static final Duration URGENCY_DURATION = Duration.ofSeconds(2);
 
-    /** A peer leaves the devices' node lists after this long without a digest. It outlasts a restart. */
-    private static final Duration UNLISTING_DELAY = Duration.ofSeconds(30);
-
-    private final NodeRanks ranks;
     private final DeviceObservations observations;
     private final TimeSource timeSource;
-    private final int localMask;
-    private final AtomicReferenceArray<@Nullable Subscriber> subscribers;
-    private final AtomicReferenceArray<@Nullable Subscription> subscriptions;
-    private final AtomicLongArray copyExpiryNanos;
-    private volatile DeviceNodeLists deviceNodeLists;
-    private volatile long catchUpEndNanos;
+    private volatile DigestPeers peers;
     private volatile long urgencyStartNanos;
     private volatile long urgencyEndNanos;
     private volatile Runnable urgencyListener = () -> {};
 
     private final Object pendingLock = new Object();
     private final IntArrayList heardDevices = new IntArrayList();
-    private final List<ServingPair> servingPairs = new ArrayList<>();
-
-    /** Two nodes that serve a device without being its replicas, and so do not know of each other. */
-    private record ServingPair(int deviceIndex, int firstNodeIndex, int secondNodeIndex) {}
 
     public DigestExchange(NodeRanks ranks, TimeSource timeSource) {
-        this.ranks = ranks;
         this.timeSource = timeSource;
-        observations = new DeviceObservations(ranks::isLocalReplica);
-        localMask = 1 << ranks.getLocalNodeIndex();
-        deviceNodeLists = new DeviceNodeLists(ranks, ranks.getAllNodesMask());
-        subscribers = new AtomicReferenceArray<>(ranks.getNodeCount());
-        subscriptions = new AtomicReferenceArray<>(ranks.getNodeCount());
-        long nowNanos = timeSource.getMonotonicNanos();
-        copyExpiryNanos = new AtomicLongArray(
-                LongStream.generate(() -> nowNanos).limit(ranks.getNodeCount()).toArray());
-        catchUpEndNanos = nowNanos + COPY_LIFETIME.toNanos();
-        urgencyStartNanos = nowNanos;
-        urgencyEndNanos = nowNanos;
+        observations = new DeviceObservations(deviceIndex -> getRanks().isLocalReplica(deviceIndex));
+        peers = new DigestPeers(ranks, observations, timeSource, () -> urgencyListener.run());
+        urgencyStartNanos = timeSource.getMonotonicNanos();
+        urgencyEndNanos = urgencyStartNanos;
     }
 
     public static DigestExchange createExchange(NodeContext context, DeviceRegistry registry) {
-        NodeList nodeList =
-                BootstrapNodes.createNodeList(context.config(), context.node().site());
+        return new DigestExchange(createRanks(context.config(), context.node(), registry), context.timeSource());
+    }
+
+    /** Starts again with the cell's nodes in {@code config}. The observations stay, and all streams must be replaced. */
+    void replaceNodes(ClusterConfig config, NodeConfig localNode) {
+        NodeRanks ranks = createRanks(config, localNode, getRanks().getRegistry());
+        ranks.rankNewDevices();
+        peers = peers.createSuccessor(ranks);
+    }
+
+    /** Returns the state of the present node list. Node indexes and masks are valid only with the same instance. */
+    public DigestPeers getPeers() {
+        return peers;
+    }
+
+    private static NodeRanks createRanks(ClusterConfig config, NodeConfig localNode, DeviceRegistry registry) {
+        NodeList nodeList = BootstrapNodes.createNodeList(config, localNode.site());
         Map<NodeAddress, String> zonesByNode = new HashMap<>();
-        for (NodeConfig node : context.config().getSiteNodes(context.node().site())) {
+        for (NodeConfig node : config.getSiteNodes(localNode.site())) {
             if (node.zone() != null) {
                 zonesByNode.put(node.toNodeAddress(), node.zone());
             }
         }
-        return new DigestExchange(
-                new NodeRanks(nodeList, zonesByNode, context.node().toNodeAddress(), registry), context.timeSource());
+        return new NodeRanks(nodeList, zonesByNode, localNode.toNodeAddress(), registry);
     }
 
     public NodeRanks getRanks() {
-        return ranks;
+        return peers.getRanks();
     }
 
     public DeviceObservations getObservations() {
@@ -106,7 +86,7 @@ public final class DigestExchange {
     }
 
     public DeviceNodeLists getDeviceNodeLists() {
-        return deviceNodeLists;
+        return peers.getDeviceNodeLists();
     }
 
     /** @param listener is told that the next {@link #sendDigests} is urgent; it must not block */
@@ -124,49 +104,16 @@ public final class DigestExchange {
         }
     }
 
-    /** Starts a stream to a peer, in place of its previous one. Returns what ends the stream. */
-    public Runnable addSubscriber(int nodeIndex, DigestOutput output) {
-        var subscriber = new Subscriber(nodeIndex, output, ranks, observations);
-        subscribers.set(nodeIndex, subscriber);
-        urgencyListener.run();
-        return () -> subscribers.compareAndSet(nodeIndex, subscriber, null);
-    }
-
-    /** Returns the receiver of a new stream from a peer, which replaces the previous one. */
-    public Subscription addSubscription(int nodeIndex) {
-        var subscription = new Subscription(nodeIndex);
-        subscriptions.set(nodeIndex, subscription);
-        return subscription;
-    }
-
     /** Sends each subscriber a digest, with or without rows. */
     public void sendDigests() {
-        updateDeviceNodeLists();
         int[] deviceIndexes;
-        List<ServingPair> pairs;
         synchronized (pendingLock) {
             deviceIndexes = heardDevices.toIntArray();
             heardDevices.clear();
-            pairs = List.copyOf(servingPairs);
-            servingPairs.clear();
         }
         // In index order, every table is read sequentially.
         IntArrays.radixSort(deviceIndexes);
-        int liveMask = findNodes(Subscription::isLive);
-        for (int deviceIndex : deviceIndexes) {
-            routeDevice(deviceIndex, liveMask);
-        }
-        for (ServingPair pair : pairs) {
-            notifyServingNode(pair.firstNodeIndex(), pair.deviceIndex(), pair.secondNodeIndex());
-            notifyServingNode(pair.secondNodeIndex(), pair.deviceIndex(), pair.firstNodeIndex());
-        }
-        int synchronizedMask = findSourceNodes();
-        boolean isUrgent = timeSource.getMonotonicNanos() - urgencyEndNanos < 0;
-        for (int nodeIndex = 0; nodeIndex < subscribers.length(); nodeIndex++) {
-            Subscriber subscriber = subscribers.get(nodeIndex);
-            isUrgent |= subscriber != null && subscriber.sendDigests(synchronizedMask);
-        }
-        if (isUrgent) {
+        if (peers.sendDigests(deviceIndexes) || timeSource.getMonotonicNanos() - urgencyEndNanos < 0) {
             urgencyListener.run();
         }
     }
@@ -186,216 +133,6 @@ public final class DigestExchange {
      * of command changes. The result is {@link Integer#MAX_VALUE} if that node is unknown or not live.
      */
     public int getOtherNodeSilenceMillis(int deviceIndex) {
-        int nodeIndex = observations.getServingPeer(deviceIndex);
-        Subscription subscription = nodeIndex == DeviceObservations.NO_NODE ? null : subscriptions.get(nodeIndex);
-        long nowNanos = timeSource.getMonotonicNanos();
-        return subscription == null || !subscription.isLiveAt(nowNanos)
-                ? Integer.MAX_VALUE
-                : (int) (Math.min(nowNanos - subscription.digestNanos, nowNanos - urgencyStartNanos) / 1_000_000);
-    }
-
-    /**
-     * Returns whether this node held all observations of each of these nodes a short time ago. A caller may learn of a
-     * node's failure later than this node, which must still answer it.
-     */
-    public boolean hasRecentCopies(int nodeMask) {
-        long nowNanos = timeSource.getMonotonicNanos();
-        return IntStream.of(NodeRanks.listNodeIndexes(nodeMask & ~localMask))
-                .allMatch(nodeIndex -> nowNanos - copyExpiryNanos.get(nodeIndex) < 0);
-    }
-
-    /**
-     * Returns live nodes, at least one, of which each holds what all the others have observed of its devices. A node that
-     * has just started, or has missed digests, is thus left out until it has caught up.
-     *
-     * @param excludedMask peers to leave out
-     */
-    public int findSynchronizedNodes(int excludedMask) {
-        int nodeMask = findNodes(Subscription::isLive) & (~excludedMask | localMask);
-        var sourceMasks = new int[ranks.getNodeCount()];
-        Arrays.setAll(sourceMasks, nodeIndex -> {
-            Subscription subscription = subscriptions.get(nodeIndex);
-            return subscription == null ? 0 : subscription.synchronizedMask;
-        });
-        sourceMasks[ranks.getLocalNodeIndex()] = findSourceNodes();
-        return removeUnsynchronizedNodes(nodeMask, sourceMasks);
-    }
-
-    /** Marks peers that have not answered a query in time. The next digest of each clears its mark. */
-    public void suspectNodes(int nodeMask) {
-        for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
-            Subscription subscription = subscriptions.get(nodeIndex);
-            if (subscription != null) {
-                subscription.isSuspected = true;
-            }
-        }
-    }
-
-    public int findSuspectedNodes() {
-        return findNodes(peer -> peer.isSuspected) & ~localMask;
-    }
-
-    /**
-     * Removes the node with the most missing streams until none is missing. A missing stream counts more against its
-     * receiver, since the sender lacks nothing.
-     */
-    private static int removeUnsynchronizedNodes(int nodeMask, int[] sourceMasks) {
-        var penalties = new int[sourceMasks.length];
-        for (int receiverIndex : NodeRanks.listNodeIndexes(nodeMask)) {
-            for (int missingMask = nodeMask & ~sourceMasks[receiverIndex];
-                    missingMask != 0;
-                    missingMask &= missingMask - 1) {
-                penalties[receiverIndex] += 3;
-                penalties[Integer.numberOfTrailingZeros(missingMask)] += 2;
-            }
-        }
-        int highestPenalty = Ints.max(penalties);
-        return highestPenalty == 0
-                ? nodeMask
-                : removeUnsynchronizedNodes(nodeMask & ~(1 << Ints.indexOf(penalties, highestPenalty)), sourceMasks);
-    }
-
-    /**
-     * Returns this node and the peers whose observations it holds. After a start or an isolation it names no peer until it
-     * has copied from all that are live, so that it cannot displace a node from which it has yet to copy.
-     */
-    private int findSourceNodes() {
-        int sourceMask = findNodes(Subscription::isSynchronized);
-        long nowNanos = timeSource.getMonotonicNanos();
-        if (sourceMask == localMask) {
-            catchUpEndNanos = nowNanos + COPY_LIFETIME.toNanos();
-        } else if (findNodes(peer -> peer.isLive() && (peer.synchronizedMask & ~sourceMask) != 0) == localMask) {
-            catchUpEndNanos = nowNanos;
-        }
-        return nowNanos - catchUpEndNanos < 0 ? localMask : sourceMask;
-    }
-
-    /** Returns this node, and the peers whose subscription passes {@code filter}. */
-    private int findNodes(Predicate<Subscription> filter) {
-        int nodeMask = localMask;
-        for (int nodeIndex = 0; nodeIndex < subscriptions.length(); nodeIndex++) {
-            Subscription subscription = subscriptions.get(nodeIndex);
-            nodeMask |= subscription != null && filter.test(subscription) ? 1 << nodeIndex : 0;
-        }
-        return nodeMask;
-    }
-
-    /** If no majority of the nodes is live, this node was probably the one that was paused or cut off. */
-    private void updateDeviceNodeLists() {
-        long minExpiryNanos = timeSource.getMonotonicNanos() - UNLISTING_DELAY.toNanos() + COPY_LIFETIME.toNanos();
-        int liveMask = localMask;
-        for (int nodeIndex = 0; nodeIndex < ranks.getNodeCount(); nodeIndex++) {
-            liveMask |= copyExpiryNanos.get(nodeIndex) - minExpiryNanos > 0 ? 1 << nodeIndex : 0;
-        }
-        int listedMask = 2 * Integer.bitCount(liveMask) > ranks.getNodeCount() ? liveMask : ranks.getAllNodesMask();
-        if (listedMask != deviceNodeLists.getLiveMask()) {
-            deviceNodeLists = new DeviceNodeLists(ranks, listedMask);
-        }
-    }
-
-    private void routeDevice(int deviceIndex, int liveMask) {
-        int peerIndex = observations.getServingPeer(deviceIndex);
-        int nodeMask =
-                findReceivers(deviceIndex, liveMask) | (peerIndex == DeviceObservations.NO_NODE ? 0 : 1 << peerIndex);
-        for (; nodeMask != 0; nodeMask &= nodeMask - 1) {
-            Subscriber subscriber = subscribers.get(Integer.numberOfTrailingZeros(nodeMask));
-            if (subscriber != null) {
-                subscriber.addHeardDevice(deviceIndex);
-            }
-        }
-    }
-
-    /** Returns the device's replicas, and the next live node for each of them that is not live. */
-    private int findReceivers(int deviceIndex, int liveMask) {
-        int nodeMask = ranks.getReplicaMask(deviceIndex);
-        while (Integer.bitCount(nodeMask & liveMask) < NodeRanks.REPLICA_COUNT && (liveMask & ~nodeMask) != 0) {
-            nodeMask |= 1 << ranks.findBestNode(deviceIndex, liveMask & ~nodeMask);
-        }
-        return nodeMask;
-    }
-
-    private void notifyServingNode(int nodeIndex, int deviceIndex, int peerIndex) {
-        Subscriber subscriber = subscribers.get(nodeIndex);
-        if (subscriber != null) {
-            subscriber.addServingPeer(deviceIndex, peerIndex);
-        }
-    }
-
-    /** Receives one stream from a peer. One thread at a time calls {@link #receiveDigest}. */
-    public final class Subscription {
-        private final int nodeIndex;
-        private volatile long digestNanos = timeSource.getMonotonicNanos();
-
-        /** The nodes whose observations the peer holds. It is 0 before the first digest. */
-        private volatile int synchronizedMask;
-
-        private volatile boolean isCopyComplete;
-        private volatile boolean isSuspected;
-        private volatile boolean isClosed;
-
-        private Subscription(int nodeIndex) {
-            this.nodeIndex = nodeIndex;
-        }
-
-        public void receiveDigest(Digest digest) {
-            int liveMask = findNodes(Subscription::isLive);
-            ObservationCodec.applyRows(digest.getCopied(), observations, _ -> {});
-            ObservationCodec.applyRows(
-                    digest.getHeard(), observations, deviceIndex -> recordSender(deviceIndex, liveMask));
-            for (int i = 0; i < digest.getPeerDeviceIndexesCount(); i++) {
-                int peerIndex = ranks.findNodeIndex(digest.getPeerNodeHashes(i));
-                if (peerIndex != DeviceObservations.NO_NODE) {
-                    var _ = observations.recordServingPeer(digest.getPeerDeviceIndexes(i), peerIndex);
-                }
-            }
-            digestNanos = timeSource.getMonotonicNanos();
-            isSuspected = false;
-            if (digest.getSynchronizedNodeHashesCount() > 0) {
-                synchronizedMask = ranks.toNodeMask(digest.getSynchronizedNodeHashesList());
-            }
-            if (digest.getIsCopyComplete()) {
-                copyExpiryNanos.set(nodeIndex, digestNanos + COPY_LIFETIME.toNanos());
-                if (!isCopyComplete) {
-                    isCopyComplete = true;
-                    urgencyListener.run();
-                }
-            }
-        }
-
-        public void closeStream() {
-            isClosed = true;
-        }
-
-        /** Returns whether the stream has ended or is silent, so that it must be replaced. */
-        public boolean hasFailed() {
-            return isClosed || timeSource.getMonotonicNanos() - digestNanos > SILENCE_TIMEOUT.toNanos();
-        }
-
-        private boolean isLiveAt(long nowNanos) {
-            return !isClosed
-                    && NodeRanks.containsNode(synchronizedMask, nodeIndex)
-                    && nowNanos - digestNanos <= SILENCE_TIMEOUT.toNanos();
-        }
-
-        private boolean isLive() {
-            return isLiveAt(timeSource.getMonotonicNanos());
-        }
-
-        private boolean isSynchronized() {
-            return isCopyComplete && isLive();
-        }
-
-        private void recordSender(int deviceIndex, int liveMask) {
-            int previousIndex = observations.getServingPeer(deviceIndex);
-            if (observations.recordServingPeer(deviceIndex, nodeIndex)
-                    && previousIndex != DeviceObservations.NO_NODE
-                    && ranks.isKnownDevice(deviceIndex)
-                    && ranks.findBestNode(deviceIndex, liveMask) == ranks.getLocalNodeIndex()
-                    && (findReceivers(deviceIndex, liveMask) & ((1 << nodeIndex) | (1 << previousIndex))) == 0) {
-                synchronized (pendingLock) {
-                    servingPairs.add(new ServingPair(deviceIndex, previousIndex, nodeIndex));
-                }
-            }
-        }
+        return peers.getOtherNodeSilenceMillis(deviceIndex, urgencyStartNanos);
     }
 }

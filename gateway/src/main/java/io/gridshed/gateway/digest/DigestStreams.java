@@ -1,6 +1,7 @@
 package io.gridshed.gateway.digest;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.NodeRanks;
@@ -18,6 +19,9 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,11 +40,15 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     private final Counter sentRowCounter;
     private final Counter sentByteCounter;
     private final Map<String, InboundStream> streamsByNodeId = new ConcurrentHashMap<>();
+    private final Map<StreamObserver<Digest>, DigestPeers> peersByOutboundStream =
+            Collections.synchronizedMap(new LinkedHashMap<>());
+    private ClusterConfig config;
     private boolean hasCaughtUp;
 
     private DigestStreams(NodeContext context, DigestExchange exchange) {
         this.context = context;
         this.exchange = exchange;
+        config = context.config();
         tasks = context.createTaskRunner();
         urgency = new Signal(context.runtime().getWaiter());
         sentRowCounter = context.metrics().counter("gridshed.gateway.digest.rows");
@@ -66,7 +74,8 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
 
     @Override
     public void subscribe(SubscribeRequest request, StreamObserver<Digest> response) {
-        int nodeIndex = exchange.getRanks().findNodeIndex(request.getNodeHash());
+        DigestPeers peers = exchange.getPeers();
+        int nodeIndex = peers.getRanks().findNodeIndex(request.getNodeHash());
         if (nodeIndex == DeviceObservations.NO_NODE) {
             response.onError(Status.FAILED_PRECONDITION
                     .withDescription("node_hash=" + request.getNodeHash() + " is not in the node list of node="
@@ -78,7 +87,9 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
         var cancellation = new CompletableFuture<Void>();
         // With this handler set, a write to a cancelled stream is ignored instead of throwing.
         stream.setOnCancelHandler(() -> cancellation.complete(null));
-        var _ = cancellation.thenRun(exchange.addSubscriber(nodeIndex, new DigestOutput() {
+        peersByOutboundStream.put(stream, peers);
+        var _ = cancellation.thenRun(() -> peersByOutboundStream.remove(stream));
+        var _ = cancellation.thenRun(peers.addSubscriber(nodeIndex, new DigestOutput() {
             @Override
             public boolean isReady() {
                 return stream.isReady();
@@ -103,6 +114,13 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     private void sendDigests() throws InterruptedException {
         urgency.awaitNotification(DigestExchange.IDLE_INTERVAL.minus(DigestExchange.URGENT_INTERVAL));
         exchange.sendDigests();
+        // A peer replaces an ended stream sooner than a silent one.
+        for (StreamObserver<Digest> stream : List.copyOf(peersByOutboundStream.keySet())) {
+            if (!exchange.getPeers().equals(peersByOutboundStream.get(stream))
+                    && peersByOutboundStream.remove(stream) != null) {
+                stream.onCompleted();
+            }
+        }
     }
 
     private void renewSubscriptions(Supplier<CompletableFuture<?>> startReadBarrier) {
@@ -110,10 +128,20 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
             startReadBarrier.get().join();
             hasCaughtUp = true;
         }
+        String site = context.node().site();
+        ClusterConfig newConfig = context.config();
+        if (!newConfig.getSiteNodes(site).equals(config.getSiteNodes(site))) {
+            config = newConfig;
+            exchange.replaceNodes(config, context.node());
+            streamsByNodeId.values().forEach(InboundStream::cancelCall);
+            streamsByNodeId.clear();
+            urgency.notifyWaiter();
+        }
         exchange.getRanks().rankNewDevices();
-        for (NodeConfig peer : context.getPeers()) {
+        for (NodeConfig peer : config.getSiteNodes(site)) {
             InboundStream previous = streamsByNodeId.get(peer.id());
-            if (previous == null || previous.subscription().hasFailed()) {
+            if (!peer.id().equals(context.node().id())
+                    && (previous == null || previous.subscription().hasFailed())) {
                 if (previous != null) {
                     previous.cancelCall();
                 }
@@ -131,7 +159,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
                         .newCall(
                                 DigestServiceGrpc.getSubscribeMethod(),
                                 CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor())),
-                exchange.addSubscription(ranks.getNodeIndex(peer.toNodeAddress())));
+                exchange.getPeers().addSubscription(ranks.getNodeIndex(peer.toNodeAddress())));
         ClientCalls.asyncServerStreamingCall(
                 stream.call(),
                 SubscribeRequest.newBuilder()
@@ -142,7 +170,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     }
 
     private record InboundStream(
-            String nodeId, ClientCall<SubscribeRequest, Digest> call, DigestExchange.Subscription subscription)
+            String nodeId, ClientCall<SubscribeRequest, Digest> call, DigestPeers.Subscription subscription)
             implements StreamObserver<Digest> {
         @Override
         public void onNext(Digest digest) {

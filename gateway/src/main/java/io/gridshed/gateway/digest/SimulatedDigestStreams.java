@@ -14,7 +14,7 @@ public final class SimulatedDigestStreams {
     }
 
     private final DigestExchange exchange;
-    private final Map<Integer, DigestExchange.Subscription> subscriptionsByNodeIndex = new HashMap<>();
+    private final Map<Integer, DigestPeers.Subscription> subscriptionsByNodeIndex = new HashMap<>();
     private boolean isUrgent;
     private long lastSendMillis;
 
@@ -27,13 +27,13 @@ public final class SimulatedDigestStreams {
     public void renewSubscription(DigestExchange peer, Link link) {
         int peerIndex = peer.getRanks().getLocalNodeIndex();
         int localIndex = exchange.getRanks().getLocalNodeIndex();
-        DigestExchange.Subscription previous = subscriptionsByNodeIndex.get(peerIndex);
+        DigestPeers.Subscription previous = subscriptionsByNodeIndex.get(peerIndex);
         if (peerIndex == localIndex || (previous != null && !previous.hasFailed())) {
             return;
         }
-        DigestExchange.Subscription subscription = exchange.addSubscription(peerIndex);
+        DigestPeers.Subscription subscription = exchange.getPeers().addSubscription(peerIndex);
         subscriptionsByNodeIndex.put(peerIndex, subscription);
-        var _ = peer.addSubscriber(localIndex, new DigestOutput() {
+        var _ = peer.getPeers().addSubscriber(localIndex, new DigestOutput() {
             @Override
             public boolean isReady() {
                 return true;

@@ -41,7 +41,6 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
     private final RegionClock clock;
     private final ReplicatedLog log;
     private final RegionState state;
-    private final List<NodeConfig> otherVoters;
     private @Nullable Long firstComparisonNanos;
 
     ClockSynchronizer(NodeContext context, RegionClock clock, ReplicatedLog log, RegionState state) {
@@ -49,7 +48,6 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
         this.clock = clock;
         this.log = log;
         this.state = state;
-        otherVoters = context.getPeers().stream().filter(NodeConfig::isVoter).toList();
     }
 
     @Override
@@ -62,6 +60,10 @@ final class ClockSynchronizer extends RegionClockServiceGrpc.RegionClockServiceI
     void synchronizeClock() {
         // The floor of region time is the last logged time, which is known only once the log has caught up.
         if (log.getStatus().isReady()) {
+            List<NodeConfig> otherVoters = context.getMemberPeers(log).stream()
+                    .filter(NodeConfig::isVoter)
+                    .toList();
+            clock.setVoterCount(otherVoters.size() + (context.node().isVoter() ? 1 : 0));
             List<RegionClock.Sample> samples = sampleVoters(otherVoters);
             long previousMillis = clock.getTimeMillis();
             boolean wasValid = clock.isValid(state.getLoggedTimeMillis());

@@ -55,10 +55,10 @@ public final class RegionClock {
     }
 
     private final TimeSource timeSource;
-    private final int voterCount;
-    private final int majorityCount;
     private final boolean isVoter;
     private final AtomicBoolean isElapsedTimeInDoubt = new AtomicBoolean();
+    private int voterCount;
+    private int majorityCount;
     private volatile @Nullable Anchor anchor;
 
     /** Null from the node's start until the other sites have answered or timed out. */
@@ -67,9 +67,14 @@ public final class RegionClock {
     /** @param voterCount the voters of the cell, this node included if {@code isVoter} */
     public RegionClock(TimeSource timeSource, int voterCount, boolean isVoter) {
         this.timeSource = timeSource;
-        this.voterCount = voterCount;
-        this.majorityCount = voterCount / 2 + 1;
         this.isVoter = isVoter;
+        setVoterCount(voterCount);
+    }
+
+    /** Only the thread that calls {@link #applySamples} may call this. */
+    void setVoterCount(int newVoterCount) {
+        voterCount = newVoterCount;
+        majorityCount = newVoterCount / 2 + 1;
     }
 
     /** Returns region time, or the wall clock until region time is set. */

@@ -46,7 +46,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
 
     private RegionControl(
             NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
-        roundConfirmer = new RoundConfirmer(context, context.runtime()::haltNode);
+        roundConfirmer = new RoundConfirmer(context, () -> context.getMemberPeers(log), context.runtime()::haltNode);
         this.log = log;
         this.state = state;
         int voterCount = context.config().getVoters(context.node().site()).size();

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Has the other voters expand a compact round before it is proposed. A committed round stops every node that derives
@@ -24,17 +25,13 @@ final class RoundConfirmer {
 
     private final NodeContext context;
     private final Consumer<RuntimeException> fatalErrorHandler;
-    private final List<NodeConfig> peers;
-    private final int majorityCount;
+    private final Supplier<List<NodeConfig>> getPeers;
 
-    RoundConfirmer(NodeContext context, Consumer<RuntimeException> fatalErrorHandler) {
+    RoundConfirmer(
+            NodeContext context, Supplier<List<NodeConfig>> getPeers, Consumer<RuntimeException> fatalErrorHandler) {
         this.context = context;
+        this.getPeers = getPeers;
         this.fatalErrorHandler = fatalErrorHandler;
-        List<NodeConfig> otherVoters =
-                context.getPeers().stream().filter(NodeConfig::isVoter).toList();
-        // Only its non-voters can contradict a sole voter.
-        peers = otherVoters.isEmpty() ? context.getPeers() : otherVoters;
-        majorityCount = (peers.size() + 1) / 2 + 1;
     }
 
     /**
@@ -42,6 +39,12 @@ final class RoundConfirmer {
      * checksum, this node's state is wrong, which is fatal.
      */
     boolean confirmRound(RoundEntry compact) throws InterruptedException {
+        List<NodeConfig> allPeers = getPeers.get();
+        List<NodeConfig> otherVoters =
+                allPeers.stream().filter(NodeConfig::isVoter).toList();
+        // Only its non-voters can contradict a sole voter.
+        List<NodeConfig> peers = otherVoters.isEmpty() ? allPeers : otherVoters;
+        int majorityCount = (peers.size() + 1) / 2 + 1;
         int expectedChecksum = compact.getDerivation().getChecksum();
         var progress = new Signal(context.runtime().getWaiter());
         List<ListenableFuture<DerivedRound>> calls =

@@ -2,7 +2,6 @@ package io.gridshed.region.observation;
 
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
-import io.gridshed.client.config.NodeConfig;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.format.Bitmaps;
@@ -12,8 +11,10 @@ import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.observation.proto.ObservationQuery;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.DigestPeers;
 import io.gridshed.gateway.proto.PartitionServiceGrpc;
 import io.gridshed.gateway.proto.QueryPartitionRequest;
+import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.task.Signal;
 import io.grpc.BindableService;
@@ -25,9 +26,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
@@ -56,10 +59,8 @@ public final class CellQueryExecutor implements QueryExecutor {
     private final NodeContext context;
     private final RegionState state;
     private final DigestExchange exchange;
-    private final NodeRanks ranks;
     private final PartitionReader reader;
-    private final String[] nodeIds;
-    private final int majorityCount;
+    private final Map<NodeAddress, String> nodeIdsByAddress = new ConcurrentHashMap<>();
     private final Counter repeatedAttemptCounter;
 
     public CellQueryExecutor(
@@ -67,19 +68,17 @@ public final class CellQueryExecutor implements QueryExecutor {
         this.context = context;
         this.state = state;
         this.exchange = exchange;
-        ranks = exchange.getRanks();
         reader = new PartitionReader(state, exchange.getObservations(), settings);
-        nodeIds = new String[ranks.getNodeCount()];
-        for (NodeConfig peer : context.getPeers()) {
-            nodeIds[ranks.getNodeIndex(peer.toNodeAddress())] = peer.id();
-        }
-        majorityCount = context.config().getVoters(context.node().site()).size() / 2 + 1;
+        context.liveConfig()
+                .addListener(config -> config.getSiteNodes(context.node().site())
+                        .forEach(node -> nodeIdsByAddress.put(node.toNodeAddress(), node.id())));
         repeatedAttemptCounter = Counter.builder("gridshed.observations.repeated.queries")
                 .description("Attempts of a query that leave out a slow or failed node")
                 .register(context.metrics());
         Gauge.builder(
                         "gridshed.observations.missing.nodes",
-                        () -> exchange.getRanks().getNodeCount() - Integer.bitCount(exchange.findSynchronizedNodes(0)))
+                        () -> exchange.getRanks().getNodeCount()
+                                - Integer.bitCount(exchange.getPeers().findSynchronizedNodes(0)))
                 .description("Nodes of the cell that are down, or have not copied the observations of their devices")
                 .register(context.metrics());
     }
@@ -92,10 +91,7 @@ public final class CellQueryExecutor implements QueryExecutor {
     @Override
     public List<ObservationAnswer> executeQuery(ObservationQuery query) {
         try {
-            int nodeMask = awaitMajority();
-            int responsiveMask = nodeMask & ~exchange.findSuspectedNodes();
-            return runAttempts(
-                    query, responsiveMask != 0 && hasAllReplicas(query, responsiveMask) ? responsiveMask : nodeMask);
+            return new Execution(exchange.getPeers()).runQuery(query);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw Status.UNAVAILABLE
@@ -107,142 +103,175 @@ public final class CellQueryExecutor implements QueryExecutor {
 
     /** Without such a majority, answers miss the devices that only the other nodes observe. */
     public boolean hasSynchronizedMajority() {
-        return Integer.bitCount(exchange.findSynchronizedNodes(0)) >= majorityCount;
+        return Integer.bitCount(exchange.getPeers().findSynchronizedNodes(0)) >= getMajorityCount();
     }
 
-    ObservationAnswer answerLocally(ObservationQuery query, int nodeMask) {
+    ObservationAnswer answerLocally(ObservationQuery query, NodeRanks ranks, int nodeMask) {
         return reader.answerQuery(query, ranks.getLocalPartition(nodeMask));
     }
 
-    private int awaitMajority() throws InterruptedException {
-        int nodeMask = exchange.findSynchronizedNodes(0);
-        for (long pollCount = MAJORITY_TIMEOUT.dividedBy(MAJORITY_POLL_INTERVAL);
-                pollCount > 0 && Integer.bitCount(nodeMask) < majorityCount;
-                pollCount--) {
-            context.runtime().getWaiter().sleepFor(MAJORITY_POLL_INTERVAL);
-            nodeMask = exchange.findSynchronizedNodes(0);
+    private int getMajorityCount() {
+        return context.config().getVoters(context.node().site()).size() / 2 + 1;
+    }
+
+    /** The attempts of one query, which all use the same node list. */
+    private final class Execution {
+        private final DigestPeers peers;
+        private final NodeRanks ranks;
+
+        Execution(DigestPeers peers) {
+            this.peers = peers;
+            ranks = peers.getRanks();
         }
-        return nodeMask;
-    }
 
-    /** This ends, because each failed attempt excludes another peer, and this node always answers. */
-    private List<ObservationAnswer> runAttempts(ObservationQuery query, int firstNodeMask) throws InterruptedException {
-        var progress = new Signal(context.runtime().getWaiter());
-        int excludedMask = 0;
-        var attempt = new Attempt(query, firstNodeMask, progress);
-        while (true) {
-            Optional<Attempt> complete = awaitAnswers(query, attempt, excludedMask, progress);
-            exchange.suspectNodes(attempt.findMissingNodes());
-            if (complete.isPresent()) {
-                return complete.get().getAnswers();
-            }
-            excludedMask |= attempt.findMissingNodes();
-            repeatedAttemptCounter.increment();
-            attempt = new Attempt(query, exchange.findSynchronizedNodes(excludedMask), progress);
+        private String getNodeId(int nodeIndex) {
+            return Objects.requireNonNull(
+                    nodeIdsByAddress.get(ranks.getNodeList().getNodes().get(nodeIndex)));
         }
-    }
 
-    /** Returns whether every queried device has a replica in {@code nodeMask}. */
-    private boolean hasAllReplicas(ObservationQuery query, int nodeMask) {
-        return ranks.getNodeCount() - Integer.bitCount(nodeMask) < NodeRanks.REPLICA_COUNT
-                || (query.hasDevices()
-                        && Bitmaps.decodeBitmap(query.getDevices()).stream()
-                                .allMatch(deviceIndex -> (ranks.getReplicaMask(deviceIndex) & nodeMask) != 0));
-    }
+        List<ObservationAnswer> runQuery(ObservationQuery query) throws InterruptedException {
+            int nodeMask = awaitMajority();
+            int responsiveMask = nodeMask & ~peers.findSuspectedNodes();
+            return runAttempts(
+                    query, responsiveMask != 0 && hasAllReplicas(query, responsiveMask) ? responsiveMask : nodeMask);
+        }
 
-    /** Returns {@code attempt} or its hedge once it has all its answers, or nothing after a failure or the timeout. */
-    private Optional<Attempt> awaitAnswers(ObservationQuery query, Attempt attempt, int excludedMask, Signal progress)
-            throws InterruptedException {
-        long startNanos = context.timeSource().getMonotonicNanos();
-        List<Attempt> attempts = new ArrayList<>(List.of(attempt));
-        while (true) {
-            Optional<Attempt> complete =
-                    attempts.stream().filter(Attempt::isComplete).findFirst();
-            Duration elapsed = Duration.ofNanos(context.timeSource().getMonotonicNanos() - startNanos);
-            if (complete.isPresent()
-                    || elapsed.compareTo(ANSWER_TIMEOUT) >= 0
-                    || attempts.stream().allMatch(Attempt::hasFailed)) {
-                return complete;
+        private int awaitMajority() throws InterruptedException {
+            int nodeMask = peers.findSynchronizedNodes(0);
+            for (long pollCount = MAJORITY_TIMEOUT.dividedBy(MAJORITY_POLL_INTERVAL);
+                    pollCount > 0 && Integer.bitCount(nodeMask) < getMajorityCount();
+                    pollCount--) {
+                context.runtime().getWaiter().sleepFor(MAJORITY_POLL_INTERVAL);
+                nodeMask = peers.findSynchronizedNodes(0);
             }
-            boolean isHedgeDue = elapsed.compareTo(HEDGE_DELAY) >= 0;
-            // Each late answer leaves fewer nodes missing, and so can make a hedge possible.
-            if (isHedgeDue && attempts.size() == 1) {
-                int hedgeMask = exchange.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
-                if (hasAllReplicas(query, hedgeMask)) {
-                    repeatedAttemptCounter.increment();
-                    attempts.add(new Attempt(query, hedgeMask, progress));
-                    continue;
+            return nodeMask;
+        }
+
+        /** This ends, because each failed attempt excludes another peer, and this node always answers. */
+        private List<ObservationAnswer> runAttempts(ObservationQuery query, int firstNodeMask)
+                throws InterruptedException {
+            var progress = new Signal(context.runtime().getWaiter());
+            int excludedMask = 0;
+            var attempt = new Attempt(query, firstNodeMask, progress);
+            while (true) {
+                Optional<Attempt> complete = awaitAnswers(query, attempt, excludedMask, progress);
+                peers.suspectNodes(attempt.findMissingNodes());
+                if (complete.isPresent()) {
+                    return complete.get().getAnswers();
+                }
+                excludedMask |= attempt.findMissingNodes();
+                repeatedAttemptCounter.increment();
+                attempt = new Attempt(query, peers.findSynchronizedNodes(excludedMask), progress);
+            }
+        }
+
+        /** Returns whether every queried device has a replica in {@code nodeMask}. */
+        private boolean hasAllReplicas(ObservationQuery query, int nodeMask) {
+            return ranks.getNodeCount() - Integer.bitCount(nodeMask) < NodeRanks.REPLICA_COUNT
+                    || (query.hasDevices()
+                            && Bitmaps.decodeBitmap(query.getDevices()).stream()
+                                    .allMatch(deviceIndex -> (ranks.getReplicaMask(deviceIndex) & nodeMask) != 0));
+        }
+
+        /** Returns {@code attempt} or its hedge once it has all its answers, or nothing after a failure or the timeout. */
+        private Optional<Attempt> awaitAnswers(
+                ObservationQuery query, Attempt attempt, int excludedMask, Signal progress)
+                throws InterruptedException {
+            long startNanos = context.timeSource().getMonotonicNanos();
+            List<Attempt> attempts = new ArrayList<>(List.of(attempt));
+            while (true) {
+                Optional<Attempt> complete =
+                        attempts.stream().filter(Attempt::isComplete).findFirst();
+                Duration elapsed = Duration.ofNanos(context.timeSource().getMonotonicNanos() - startNanos);
+                if (complete.isPresent()
+                        || elapsed.compareTo(ANSWER_TIMEOUT) >= 0
+                        || attempts.stream().allMatch(Attempt::hasFailed)) {
+                    return complete;
+                }
+                boolean isHedgeDue = elapsed.compareTo(HEDGE_DELAY) >= 0;
+                // Each late answer leaves fewer nodes missing, and so can make a hedge possible.
+                if (isHedgeDue && attempts.size() == 1) {
+                    int hedgeMask = peers.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
+                    if (hasAllReplicas(query, hedgeMask)) {
+                        repeatedAttemptCounter.increment();
+                        attempts.add(new Attempt(query, hedgeMask, progress));
+                        continue;
+                    }
+                }
+                progress.awaitNotification((isHedgeDue ? ANSWER_TIMEOUT : HEDGE_DELAY).minus(elapsed));
+            }
+        }
+
+        /** Returns, by node index, the query for each node that has a queried device in its partition. */
+        private Map<Integer, ObservationQuery> divideQuery(ObservationQuery query, int nodeMask) {
+            Map<Integer, ObservationQuery> queries = new TreeMap<>();
+            if (query.hasDevices()) {
+                Map<Integer, RoaringBitmap> devices = new HashMap<>();
+                Bitmaps.decodeBitmap(query.getDevices())
+                        .forEach((int deviceIndex) -> devices.computeIfAbsent(
+                                        ranks.findBestNode(deviceIndex, nodeMask), _ -> new RoaringBitmap())
+                                .add(deviceIndex));
+                devices.forEach((nodeIndex, bitmap) -> queries.put(
+                        nodeIndex,
+                        query.toBuilder()
+                                .setDevices(Bitmaps.encodeBitmap(bitmap))
+                                .build()));
+            } else {
+                for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
+                    queries.put(nodeIndex, query);
                 }
             }
-            progress.awaitNotification((isHedgeDue ? ANSWER_TIMEOUT : HEDGE_DELAY).minus(elapsed));
+            return queries;
         }
-    }
 
-    /** Returns, by node index, the query for each node that has a queried device in its partition. */
-    private Map<Integer, ObservationQuery> divideQuery(ObservationQuery query, int nodeMask) {
-        Map<Integer, ObservationQuery> queries = new TreeMap<>();
-        if (query.hasDevices()) {
-            Map<Integer, RoaringBitmap> devices = new HashMap<>();
-            Bitmaps.decodeBitmap(query.getDevices())
-                    .forEach((int deviceIndex) -> devices.computeIfAbsent(
-                                    ranks.findBestNode(deviceIndex, nodeMask), _ -> new RoaringBitmap())
-                            .add(deviceIndex));
-            devices.forEach((nodeIndex, bitmap) -> queries.put(
-                    nodeIndex,
-                    query.toBuilder().setDevices(Bitmaps.encodeBitmap(bitmap)).build()));
-        } else {
-            for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
-                queries.put(nodeIndex, query);
+        private final class Attempt {
+            private final Map<Integer, Future<ObservationAnswer>> answersByNodeIndex = new TreeMap<>();
+
+            /** Returns once this node has answered, by when the others should have too. */
+            Attempt(ObservationQuery query, int nodeMask, Signal progress) {
+                Map<Integer, ObservationQuery> queries = divideQuery(query, nodeMask);
+                ObservationQuery localQuery = queries.remove(ranks.getLocalNodeIndex());
+                var request = QueryPartitionRequest.newBuilder().addAllNodeHashes(ranks.listNodeHashes(nodeMask));
+                queries.forEach((nodeIndex, nodeQuery) -> {
+                    ListenableFuture<ObservationAnswer> answer = PartitionServiceGrpc.newFutureStub(
+                                    context.channels().getChannel(getNodeId(nodeIndex), CALL_TIMEOUT))
+                            .withExecutor(MoreExecutors.directExecutor())
+                            .queryPartition(request.setQuery(nodeQuery).build());
+                    answer.addListener(progress::notifyWaiter, MoreExecutors.directExecutor());
+                    answersByNodeIndex.put(nodeIndex, answer);
+                });
+                if (localQuery != null) {
+                    answersByNodeIndex.put(
+                            ranks.getLocalNodeIndex(),
+                            CompletableFuture.completedFuture(answerLocally(localQuery, ranks, nodeMask)));
+                }
             }
-        }
-        return queries;
-    }
 
-    private final class Attempt {
-        private final Map<Integer, Future<ObservationAnswer>> answersByNodeIndex = new TreeMap<>();
-
-        /** Returns once this node has answered, by when the others should have too. */
-        Attempt(ObservationQuery query, int nodeMask, Signal progress) {
-            Map<Integer, ObservationQuery> queries = divideQuery(query, nodeMask);
-            ObservationQuery localQuery = queries.remove(ranks.getLocalNodeIndex());
-            var request = QueryPartitionRequest.newBuilder().addAllNodeHashes(ranks.listNodeHashes(nodeMask));
-            queries.forEach((nodeIndex, nodeQuery) -> {
-                ListenableFuture<ObservationAnswer> answer = PartitionServiceGrpc.newFutureStub(
-                                context.channels().getChannel(nodeIds[nodeIndex], CALL_TIMEOUT))
-                        .withExecutor(MoreExecutors.directExecutor())
-                        .queryPartition(request.setQuery(nodeQuery).build());
-                answer.addListener(progress::notifyWaiter, MoreExecutors.directExecutor());
-                answersByNodeIndex.put(nodeIndex, answer);
-            });
-            if (localQuery != null) {
-                answersByNodeIndex.put(
-                        ranks.getLocalNodeIndex(),
-                        CompletableFuture.completedFuture(answerLocally(localQuery, nodeMask)));
+            boolean isComplete() {
+                return Integer.bitCount(findNodes(Future.State.SUCCESS)) == answersByNodeIndex.size();
             }
-        }
 
-        boolean isComplete() {
-            return Integer.bitCount(findNodes(Future.State.SUCCESS)) == answersByNodeIndex.size();
-        }
+            boolean hasFailed() {
+                return findNodes(Future.State.FAILED) != 0;
+            }
 
-        boolean hasFailed() {
-            return findNodes(Future.State.FAILED) != 0;
-        }
+            /** Returns the nodes whose call has failed or, if there are none, those that have yet to answer. */
+            int findMissingNodes() {
+                return findNodes(hasFailed() ? Future.State.FAILED : Future.State.RUNNING);
+            }
 
-        /** Returns the nodes whose call has failed or, if there are none, those that have yet to answer. */
-        int findMissingNodes() {
-            return findNodes(hasFailed() ? Future.State.FAILED : Future.State.RUNNING);
-        }
+            List<ObservationAnswer> getAnswers() {
+                return answersByNodeIndex.values().stream()
+                        .map(Future::resultNow)
+                        .toList();
+            }
 
-        List<ObservationAnswer> getAnswers() {
-            return answersByNodeIndex.values().stream().map(Future::resultNow).toList();
-        }
-
-        private int findNodes(Future.State expectedState) {
-            return answersByNodeIndex.entrySet().stream()
-                    .filter(entry -> entry.getValue().state() == expectedState)
-                    .mapToInt(entry -> 1 << entry.getKey())
-                    .sum();
+            private int findNodes(Future.State expectedState) {
+                return answersByNodeIndex.entrySet().stream()
+                        .filter(entry -> entry.getValue().state() == expectedState)
+                        .mapToInt(entry -> 1 << entry.getKey())
+                        .sum();
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.observation.proto.ObservationAnswer;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.digest.DigestExchange;
+import io.gridshed.gateway.digest.DigestPeers;
 import io.gridshed.gateway.proto.PartitionServiceGrpc;
 import io.gridshed.gateway.proto.QueryPartitionRequest;
 import io.gridshed.server.rpc.RpcResponses;
@@ -33,7 +34,8 @@ final class PartitionService extends PartitionServiceGrpc.PartitionServiceImplBa
     @Override
     public void queryPartition(QueryPartitionRequest request, StreamObserver<ObservationAnswer> observer) {
         RpcResponses.sendResponse(observer, () -> {
-            NodeRanks ranks = exchange.getRanks();
+            DigestPeers peers = exchange.getPeers();
+            NodeRanks ranks = peers.getRanks();
             int nodeMask = ranks.toNodeMask(request.getNodeHashesList());
             // With another set of nodes than the caller's, this partition could overlap the others.
             if (Integer.bitCount(nodeMask) != request.getNodeHashesCount()
@@ -43,7 +45,7 @@ final class PartitionService extends PartitionServiceGrpc.PartitionServiceImplBa
                                 "node_hashes=" + request.getNodeHashesList() + " do not match this node's node list")
                         .asRuntimeException();
             }
-            if (!exchange.hasRecentCopies(nodeMask)) {
+            if (!peers.hasRecentCopies(nodeMask)) {
                 throw Status.UNAVAILABLE
                         .withDescription("This node lacks observations of node_hashes=" + request.getNodeHashesList())
                         .asRuntimeException();
@@ -51,7 +53,7 @@ final class PartitionService extends PartitionServiceGrpc.PartitionServiceImplBa
             if (state.getAppliedIndex() < request.getQuery().getLogIndex()) {
                 startReadBarrier.get().join();
             }
-            return executor.answerLocally(request.getQuery(), nodeMask);
+            return executor.answerLocally(request.getQuery(), ranks, nodeMask);
         });
     }
 }

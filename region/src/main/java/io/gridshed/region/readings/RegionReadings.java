@@ -1,6 +1,5 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -80,7 +79,7 @@ public final class RegionReadings implements AutoCloseable {
                 "readings-retention",
                 RETENTION_PERIOD,
                 () -> proposeExpiry(control, readings.log, readings.uploads.validator()));
-        context.config().regions().forEach(region -> readings.startForwarder(context, region));
+        context.liveConfig().forEachRegion(region -> readings.startForwarder(context, region));
         readings.storeReaders.repeatTask("meter-survey", MeterMonitor.POLL_PERIOD, readings::surveyMeters);
         return readings;
     }
@@ -120,11 +119,11 @@ public final class RegionReadings implements AutoCloseable {
         store.close();
     }
 
-    private void startForwarder(NodeContext context, RegionConfig region) {
+    private void startForwarder(NodeContext context, String region) {
         var forwarder = new ReadingForwarder(
-                region.name(),
+                region,
                 request -> context.channels()
-                        .getSiteClient(region.name())
+                        .getSiteClient(region)
                         .callSite(
                                 FORWARDING_TIMEOUT,
                                 FORWARDING_HEDGE_DELAY,
@@ -134,7 +133,7 @@ public final class RegionReadings implements AutoCloseable {
                 log,
                 stateMachine,
                 uploads.routingSink());
-        tasks.repeatTask("readings-forwarding-" + region.name(), FORWARDING_PERIOD, forwarder::deliverOutbox);
+        tasks.repeatTask("readings-forwarding-" + region, FORWARDING_PERIOD, forwarder::deliverOutbox);
     }
 
     private void surveyMeters() {

@@ -121,7 +121,7 @@ class DivergedReplicaTest {
     }
 
     private RoundConfirmer createConfirmer(int nodeIndex) {
-        return new RoundConfirmer(contexts.get(nodeIndex), fatalErrors::add);
+        return new RoundConfirmer(contexts.get(nodeIndex), contexts.get(nodeIndex)::getPeers, fatalErrors::add);
     }
 
     private static final class Replica extends FakeControlPlane {

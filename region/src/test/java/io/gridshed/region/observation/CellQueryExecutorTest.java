@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.config.Topology;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.observation.NodeRanks;
 import io.gridshed.core.observation.RegionObservations;
@@ -79,8 +81,55 @@ class CellQueryExecutorTest {
     }
 
     @Test
-    void countsEachDeviceOnceThroughSlowStoppedAndRestartedNodes(@TempDir Path path) throws IOException {
+    void countsEachDeviceOnceAfterANodeIsReplacedWithoutARestart(@TempDir Path path) throws IOException {
         startCell(path);
+        recordContacts();
+        ClusterConfig config = directory.readConfig();
+        NodeConfig replaced = nodes.get(1).context().node();
+        nodes.remove(1).stopNode();
+        RegionObservations observations = nodes.getFirst().observations();
+
+        applyTopology(new Topology(
+                1,
+                config.regions(),
+                config.nodes().stream().filter(node -> !node.equals(replaced)).toList()));
+        awaitReplicas();
+        assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
+
+        applyTopology(new Topology(2, config.regions(), config.nodes()));
+        DigestExchange digests = nodes.getFirst().digests();
+        await().atMost(TIMEOUT).until(() -> digests.getRanks().getNodeCount() == CELL_SIZE);
+        assertThat(IntStream.range(0, DEVICE_COUNT).mapToObj(digests.getDeviceNodeLists()::getNodeList))
+                .as("the lists before the added node runs")
+                .noneMatch(list -> list.getNodes().contains(replaced.toNodeAddress()));
+
+        nodes.add(startNode(1));
+        awaitReplicas();
+        assertThat(nodes.getLast().observations().countHeardDevices(HEARD_MILLIS))
+                .isEqualTo(DEVICE_COUNT);
+    }
+
+    private void applyTopology(Topology topology) throws IOException {
+        for (Node node : nodes) {
+            node.context().liveConfig().applyTopology(topology, node.context().node());
+        }
+    }
+
+    /** Waits until each node lists exactly the running ones, and has the observation of each device of which it is a replica. */
+    private void awaitReplicas() {
+        await().atMost(TIMEOUT)
+                .until(() -> nodes.stream()
+                        .map(Node::digests)
+                        .allMatch(digests -> digests.getRanks().getNodeCount() == nodes.size()
+                                && Integer.bitCount(digests.getPeers().findSynchronizedNodes(0)) == nodes.size()
+                                && IntStream.range(0, DEVICE_COUNT)
+                                        .filter(digests.getRanks()::isLocalReplica)
+                                        .allMatch(deviceIndex ->
+                                                digests.getObservations().getLastHeardMillis(deviceIndex)
+                                                        == HEARD_MILLIS)));
+    }
+
+    private void recordContacts() {
         awaitRowCount(0);
         for (Node node : nodes) {
             int[] deviceIndexes = node.digests()
@@ -94,6 +143,12 @@ class CellQueryExecutorTest {
             node.digests().addHeardDevices(IntArrayList.wrap(deviceIndexes), true);
         }
         awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+    }
+
+    @Test
+    void countsEachDeviceOnceThroughSlowStoppedAndRestartedNodes(@TempDir Path path) throws IOException {
+        startCell(path);
+        recordContacts();
         RegionObservations observations = nodes.getFirst().observations();
         assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
 
@@ -142,8 +197,9 @@ class CellQueryExecutorTest {
     private void awaitRowCount(int rowCount) {
         await().atMost(TIMEOUT)
                 .until(() -> nodes.stream()
-                                .allMatch(
-                                        node -> Integer.bitCount(node.digests().findSynchronizedNodes(0)) == CELL_SIZE)
+                                .allMatch(node -> Integer.bitCount(
+                                                node.digests().getPeers().findSynchronizedNodes(0))
+                                        == CELL_SIZE)
                         && nodes.stream()
                                         .mapToInt(node -> node.digests()
                                                 .getObservations()

@@ -23,9 +23,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -74,6 +76,7 @@ final class LocalReplica implements ReplicaView {
     private final ReplicaHealth health = new ReplicaHealth();
     private final StallDetector termWriteDetector = new StallDetector(TERM_WRITE_TIMEOUT, Ticker.systemTicker());
     private final ClientId clientId = ClientId.randomId();
+    private final Map<Set<LogPeer>, CompletableFuture<Void>> changesByMembers = new HashMap<>();
     private final AtomicLong nextCallId = new AtomicLong();
     private volatile @Nullable Membership membership;
 
@@ -260,7 +263,13 @@ final class LocalReplica implements ReplicaView {
     }
 
     /** Replaces the members, if this replica leads. A failure can leave some of the steps done. */
-    CompletableFuture<Void> changeMembers(List<LogPeer> members, List<FollowerAppender> appenders) {
+    synchronized CompletableFuture<Void> changeMembers(List<LogPeer> members, List<FollowerAppender> appenders) {
+        // Ratis refuses a second request while a new member catches up, even an equal one.
+        changesByMembers.values().removeIf(CompletableFuture::isDone);
+        return changesByMembers.computeIfAbsent(Set.copyOf(members), _ -> startChange(members, appenders));
+    }
+
+    private CompletableFuture<Void> startChange(List<LogPeer> members, List<FollowerAppender> appenders) {
         Map<String, Duration> silences = appenders.stream()
                 .collect(Collectors.toMap(
                         appender -> appender.getFollowerId().toString(), FollowerAppender::getSilence));

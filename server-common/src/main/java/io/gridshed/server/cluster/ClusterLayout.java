@@ -4,6 +4,8 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.config.RegionConfig;
@@ -12,6 +14,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +75,26 @@ public record ClusterLayout(
     public ClusterConfig createConfigOnFreePorts() throws IOException {
         int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);
         return createConfig(FreePorts.reservePorts(nodeCount));
+    }
+
+    public static String selectBindHost(String host) {
+        return host.equals(LOOPBACK_ADDRESS) ? host : WILDCARD_ADDRESS;
+    }
+
+    /** Returns the lowest base port from {@code firstPort} on whose ports no node or connector on {@code host} uses. */
+    public static int findUnusedPorts(
+            List<NodeConfig> nodes, List<ConnectorConfig> connectors, String host, int firstPort) {
+        List<Integer> usedBasePorts = Stream.concat(
+                        nodes.stream().filter(node -> node.host().equals(host)).map(NodeConfig::basePort),
+                        connectors.stream()
+                                .flatMap(connector -> connector.processes().stream())
+                                .filter(process -> process.publicHost().equals(host))
+                                .map(ConnectorProcessConfig::basePort))
+                .toList();
+        return IntStream.iterate(firstPort, port -> port + NodePort.COUNT)
+                .filter(port -> usedBasePorts.stream().allMatch(used -> Math.abs(used - port) >= NodePort.COUNT))
+                .findFirst()
+                .orElseThrow();
     }
 
     private ClusterConfig assembleConfig(List<NodeConfig> nodes) {

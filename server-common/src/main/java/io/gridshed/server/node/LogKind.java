@@ -55,7 +55,7 @@ public enum LogKind {
 
     /** Returns the options of the replica on {@code node}. A fatal error of the replica ends the process. */
     public LogOptions getOptions(ClusterConfig config, NodeConfig node, ClusterSecrets secrets, Path nodeDirectory) {
-        return getOptions(config, node, secrets, nodeDirectory, new KnownNodes(config), NodeRuntime.SYSTEM);
+        return getOptions(config, node, secrets, nodeDirectory, new LiveConfig(config), NodeRuntime.SYSTEM);
     }
 
     LogOptions getOptions(
@@ -63,7 +63,7 @@ public enum LogKind {
             NodeConfig node,
             ClusterSecrets secrets,
             Path nodeDirectory,
-            KnownNodes knownNodes,
+            LiveConfig liveConfig,
             NodeRuntime runtime) {
         return new LogOptions(
                 node.isCenter() ? logName : node.site() + "-" + logName,
@@ -76,7 +76,7 @@ public enum LogKind {
                         secrets.getNodeKeyFile(node.id()),
                         secrets.getAuthorityCertificateFile()),
                 tuning,
-                callerId -> knownNodes
+                callerId -> liveConfig
                         .findSite(callerId)
                         .map(site -> site.equals(node.site()) ? CallerSite.SAME : CallerSite.OTHER)
                         .orElse(CallerSite.UNKNOWN),

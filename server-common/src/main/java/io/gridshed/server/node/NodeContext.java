@@ -7,6 +7,7 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.RegionConfig;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.LogOptions;
+import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.rpc.NodeChannels;
@@ -31,15 +32,14 @@ import java.util.UUID;
  * @param timeSource the host's clocks, which may step; region time is kept by the region's clock
  */
 public record NodeContext(
-        ClusterConfig config,
+        LiveConfig liveConfig,
         NodeConfig node,
         ClusterSecrets secrets,
         Path dataDirectory,
         TimeSource timeSource,
         NodeChannels channels,
         PrometheusMeterRegistry metrics,
-        NodeRuntime runtime,
-        KnownNodes knownNodes)
+        NodeRuntime runtime)
         implements AutoCloseable {
 
     /** Creates the context of a node whose configuration has no file. */
@@ -52,7 +52,7 @@ public record NodeContext(
             NodeChannels channels,
             PrometheusMeterRegistry metrics,
             NodeRuntime runtime) {
-        this(config, node, secrets, dataDirectory, timeSource, channels, metrics, runtime, new KnownNodes(config));
+        this(new LiveConfig(config), node, secrets, dataDirectory, timeSource, channels, metrics, runtime);
     }
 
     public static NodeContext openContext(ClusterDirectory directory, String nodeId) {
@@ -60,20 +60,24 @@ public record NodeContext(
     }
 
     public static NodeContext openContext(ClusterDirectory directory, String nodeId, TimeSource timeSource) {
-        ClusterConfig config = directory.readConfig();
-        NodeConfig node = config.getNode(nodeId);
+        var liveConfig = new LiveConfig(directory, nodeId);
+        NodeConfig node = directory.readConfig().getNode(nodeId);
         ClusterSecrets secrets = directory.getSecrets();
         var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         return new NodeContext(
-                config,
+                liveConfig,
                 node,
                 secrets,
                 directory.getNodeDirectory(nodeId),
                 timeSource,
-                new RpcChannels(config, node, secrets, metrics),
+                new RpcChannels(liveConfig, node, secrets, metrics),
                 metrics,
-                NodeRuntime.SYSTEM,
-                new KnownNodes(config, directory));
+                NodeRuntime.SYSTEM);
+    }
+
+    /** Returns the present configuration. Its regions and nodes can change, so do not keep them. */
+    public ClusterConfig config() {
+        return liveConfig.getConfig();
     }
 
     /** Creates the runner for a subsystem's background tasks. The subsystem closes it. */
@@ -86,7 +90,7 @@ public record NodeContext(
     }
 
     public LogOptions getLogOptions(LogKind kind) {
-        return kind.getOptions(config, node, secrets, dataDirectory, knownNodes, runtime);
+        return kind.getOptions(config(), node, secrets, dataDirectory, liveConfig, runtime);
     }
 
     /** Opens a new file in the data directory. It is deleted when it is closed or the process ends. */
@@ -112,14 +116,21 @@ public record NodeContext(
 
     /** Returns the region of a cell node. */
     public RegionConfig getRegion() {
-        return config.getRegion(node.site());
+        return config().getRegion(node.site());
     }
 
     /** Returns the other nodes of this node's site, voters or not. */
     public List<NodeConfig> getPeers() {
-        return config.getSiteNodes(node.site()).stream()
+        return config().getSiteNodes(node.site()).stream()
                 .filter(peer -> !peer.id().equals(node.id()))
                 .toList();
+    }
+
+    /** Returns the peers that are members of {@code log}. An added node counts in no majority before it has joined. */
+    public List<NodeConfig> getMemberPeers(ReplicatedLog log) {
+        List<String> memberIds =
+                log.getStatus().members().stream().map(LogPeer::nodeId).toList();
+        return getPeers().stream().filter(peer -> memberIds.contains(peer.id())).toList();
     }
 
     @Override

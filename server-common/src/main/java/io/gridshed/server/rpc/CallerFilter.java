@@ -2,7 +2,7 @@ package io.gridshed.server.rpc;
 
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.replication.PeerCertificates;
-import io.gridshed.server.node.KnownNodes;
+import io.gridshed.server.node.LiveConfig;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** Refuses a call unless its certificate names a configured node whose site {@link RpcAccess} permits, or a configured connector process. */
-record CallerFilter(NodeConfig node, KnownNodes knownNodes) implements ServerInterceptor {
+record CallerFilter(NodeConfig node, LiveConfig liveConfig) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -25,7 +25,7 @@ record CallerFilter(NodeConfig node, KnownNodes knownNodes) implements ServerInt
         }
         Optional<String> callerId =
                 PeerCertificates.findNodeId(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-        Optional<String> callerSite = callerId.flatMap(knownNodes::findSite);
+        Optional<String> callerSite = callerId.flatMap(liveConfig::findSite);
         String method = call.getMethodDescriptor().getFullMethodName();
         Status refusal;
         if (callerSite.isEmpty()) {
@@ -45,7 +45,7 @@ record CallerFilter(NodeConfig node, KnownNodes knownNodes) implements ServerInt
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Optional<ConnectorIdentity> caller =
                 ConnectorIdentity.findPeer(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-        BooleanSupplier isListed = () -> caller.filter(identity -> identity.isListed(knownNodes.listConnectors()))
+        BooleanSupplier isListed = () -> caller.filter(identity -> identity.isListed(liveConfig.listConnectors()))
                 .isPresent();
         if (!isListed.getAsBoolean()) {
             call.close(

@@ -1,9 +1,12 @@
 package io.gridshed.server.rpc;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.server.node.LiveConfig;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
@@ -22,8 +25,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,27 +40,41 @@ public final class RpcChannels implements NodeChannels {
     /** A host without power drops connection attempts, and TCP doubles its delay between them. */
     private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
-    private final ClusterConfig config;
     private final NodeConfig localNode;
     private final ChannelCredentials credentials;
-    private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
-    private final Map<String, SiteClient> siteClients = new ConcurrentHashMap<>();
+    private final Map<Endpoint, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+    /** Keeps removed nodes, which a caller may have read from the previous configuration. */
+    private final Map<String, Endpoint> endpointsByNodeId = new ConcurrentHashMap<>();
+
     private final TaskRunner tasks;
+    private volatile SiteClients siteClients;
+
+    private record Endpoint(String nodeId, String host, int port) {}
+
+    private record SiteClients(ClusterConfig config, Map<String, SiteClient> bySite) {}
 
     public RpcChannels(ClusterConfig config, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
-        this.config = config;
+        this(new LiveConfig(config), localNode, secrets, metrics);
+    }
+
+    public RpcChannels(LiveConfig liveConfig, NodeConfig localNode, ClusterSecrets secrets, MeterRegistry metrics) {
+        siteClients = new SiteClients(liveConfig.getConfig(), Map.of());
         this.localNode = localNode;
         credentials = readCredentials(
                 secrets.getNodeCertificateFile(localNode.id()),
                 secrets.getNodeKeyFile(localNode.id()),
                 secrets.getAuthorityCertificateFile());
         tasks = new TaskRunner(NodeRuntime.SYSTEM, metrics);
+        liveConfig.addListener(this::applyConfig);
         tasks.repeatTask("rpc-reconnect", RECONNECT_INTERVAL, this::reconnectChannels);
     }
 
     @Override
     public ManagedChannel getChannel(String nodeId) {
-        return channels.computeIfAbsent(nodeId, id -> openChannel(config.getNode(id)));
+        Endpoint endpoint = endpointsByNodeId.get(nodeId);
+        checkArgument(endpoint != null, "node=%s is unknown", nodeId);
+        return channels.computeIfAbsent(endpoint, this::openChannel);
     }
 
     @Override
@@ -64,20 +83,33 @@ public final class RpcChannels implements NodeChannels {
     }
 
     @Override
-    public SiteClient getSiteClient(String site) {
-        return siteClients.computeIfAbsent(site, this::createSiteClient);
+    public SiteCaller getSiteClient(String site) {
+        var _ = getCurrentClient(site);
+        return new SiteCaller() {
+            @Override
+            public <R> CompletableFuture<R> callSiteAsync(
+                    Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+                return getCurrentClient(site).callSiteAsync(timeout, hedgeDelay, request);
+            }
+
+            @Override
+            public <R> R callSite(Duration timeout, Duration hedgeDelay, Function<Channel, R> request) {
+                return getCurrentClient(site).callSite(timeout, hedgeDelay, request);
+            }
+        };
     }
 
     @Override
     public List<BindableService> createServices() {
         return localNode.isCenter()
-                ? List.of(new RelayService(site -> getSiteClient(site).getPreferredChannel()))
+                ? List.of(new RelayService(site -> getCurrentClient(site).getPreferredChannel()))
                 : List.of();
     }
 
     @Override
     public boolean isConnected(String nodeId) {
-        return getChannel(nodeId).getState(/* requestConnection= */ true) == ConnectivityState.READY;
+        return endpointsByNodeId.containsKey(nodeId)
+                && getChannel(nodeId).getState(/* requestConnection= */ true) == ConnectivityState.READY;
     }
 
     @Override
@@ -106,7 +138,26 @@ public final class RpcChannels implements NodeChannels {
                 .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES);
     }
 
-    private SiteClient createSiteClient(String site) {
+    private void applyConfig(ClusterConfig config) {
+        config.nodes()
+                .forEach(node -> endpointsByNodeId.put(
+                        node.id(), new Endpoint(node.id(), node.host(), node.getPort(NodePort.RPC))));
+        siteClients = new SiteClients(config, new ConcurrentHashMap<>());
+        channels.forEach((endpoint, channel) -> {
+            if (config.findNode(endpoint.nodeId()).isEmpty()
+                    || !endpoint.equals(endpointsByNodeId.get(endpoint.nodeId()))) {
+                channels.remove(endpoint);
+                channel.shutdown();
+            }
+        });
+    }
+
+    private SiteClient getCurrentClient(String site) {
+        SiteClients current = siteClients;
+        return current.bySite().computeIfAbsent(site, _ -> createSiteClient(current.config(), site));
+    }
+
+    private SiteClient createSiteClient(ClusterConfig config, String site) {
         List<Channel> directChannels = config.getVoters(site).stream()
                 .<Channel>map(node -> getChannel(node.id()))
                 .toList();
@@ -119,9 +170,9 @@ public final class RpcChannels implements NodeChannels {
         return new SiteClient(site, directChannels, relayChannels);
     }
 
-    private ManagedChannel openChannel(NodeConfig node) {
-        return createChannelBuilder(node.host(), node.getPort(NodePort.RPC), credentials)
-                .intercept(new ConnectionFailureLogger(node.id(), LOG::warn))
+    private ManagedChannel openChannel(Endpoint endpoint) {
+        return createChannelBuilder(endpoint.host(), endpoint.port(), credentials)
+                .intercept(new ConnectionFailureLogger(endpoint.nodeId(), LOG::warn))
                 .keepAliveTime(10, TimeUnit.SECONDS)
                 .keepAliveTimeout(5, TimeUnit.SECONDS)
                 .keepAliveWithoutCalls(true)

@@ -34,7 +34,7 @@ public final class RpcServer implements AutoCloseable {
     /** Starts a node's server, which accepts only the callers that {@link RpcAccess} lists. */
     public static RpcServer startServer(NodeContext context, List<? extends BindableService> services)
             throws IOException {
-        var filter = new CallerFilter(context.node(), context.knownNodes());
+        var filter = new CallerFilter(context.node(), context.liveConfig());
         return startServer(
                 context.node(),
                 context.secrets(),

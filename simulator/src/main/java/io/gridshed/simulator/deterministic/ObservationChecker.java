@@ -47,7 +47,7 @@ record ObservationChecker(SimulationContext context, SimulatedCluster cluster, L
 
     private static Optional<String> findMissingObservation(CellProgram node) {
         DigestExchange digests = node.getDigests();
-        if (Integer.bitCount(digests.findSynchronizedNodes(0))
+        if (Integer.bitCount(digests.getPeers().findSynchronizedNodes(0))
                 < digests.getRanks().getNodeCount()) {
             return Optional.of("leaves a node out of its queries");
         }
