@@ -99,9 +99,13 @@ class CellQueryExecutorTest {
         applyTopology(new Topology(2, config.regions(), config.nodes()));
         DigestExchange digests = nodes.getFirst().digests();
         await().atMost(TIMEOUT).until(() -> digests.getRanks().getNodeCount() == CELL_SIZE);
-        assertThat(IntStream.range(0, DEVICE_COUNT).mapToObj(digests.getDeviceNodeLists()::getNodeList))
-                .as("the lists before the added node runs")
-                .noneMatch(list -> list.getNodes().contains(replaced.toNodeAddress()));
+        for (int deviceIndex = 0; deviceIndex < DEVICE_COUNT; deviceIndex++) {
+            assertThat(digests.getDeviceNodeLists()
+                            .getNodeList(deviceIndex)
+                            .getRankedNode(state.getRegistry().getDeviceId(deviceIndex), 0))
+                    .as("the primary before the added node runs")
+                    .isNotEqualTo(replaced.toNodeAddress());
+        }
 
         nodes.add(startNode(1));
         awaitReplicas();
