@@ -26,6 +26,7 @@ import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.store.RecordStorage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -119,7 +120,7 @@ final class GridshedStore implements ComparedStore {
     private Replica startReplica(Path directory, LogOptions options) throws IOException {
         var store = new SegmentStore(
                 directory.resolve("store"), GRID, SegmentStore.DEFAULT_MEMTABLE_BYTES, options.fatalErrorHandler());
-        var results = new ResultStore(directory.resolve("results"));
+        var results = new ResultStore(RecordStorage.IN_MEMORY);
         var source = new ReadingsStateMachine(GRID, store, results, results);
         ReplicatedLog log = RaftLog.startLog(options, source);
         var validator = new ReadingValidator(

@@ -36,6 +36,7 @@ import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.store.RecordStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -61,6 +62,7 @@ final class SiteRestorer {
     private final Path stagingDirectory;
     private final Table<String, LogKind, LogRestorer> archives = HashBasedTable.create();
     private final List<StagedLog> stagedLogs = new ArrayList<>();
+    private final List<RecordStorage> storages = new ArrayList<>();
     private final Map<String, RegionStateMachine> cells = new TreeMap<>();
     private final long nowMillis = SystemTimeSource.INSTANCE.getEpochMillis();
 
@@ -96,6 +98,7 @@ final class SiteRestorer {
             }
             DurableFiles.syncPath(cluster.resolvePath("nodes"));
         } finally {
+            storages.forEach(RecordStorage::close);
             DurableFiles.deleteTree(stagingDirectory);
         }
     }
@@ -153,7 +156,7 @@ final class SiteRestorer {
     private void stageCell(String region) throws IOException {
         progress.println("Restoring " + region);
         var state = new RegionStateMachine();
-        var control = new ControlStateMachine(state);
+        var control = new ControlStateMachine(state, createStorage());
         long lastIndex = loadLog(region, LogKind.CONTROL, control);
         source.detachCell(state, lastIndex);
         stageLog(region, LogKind.CONTROL, lastIndex, control);
@@ -162,7 +165,7 @@ final class SiteRestorer {
         var grid = new ReadingGrid(config.readingIntervalS());
         // A failed write of the store also fails its snapshot.
         try (var store = new SegmentStore(createDirectory(), grid, SegmentStore.DEFAULT_MEMTABLE_BYTES, _ -> {})) {
-            var results = new ResultStore(createDirectory());
+            var results = new ResultStore(createStorage());
             var readings = new ReadingsStateMachine(grid, store, results, results);
             stageLog(region, LogKind.READINGS, loadLog(region, LogKind.READINGS, readings), readings);
         }
@@ -208,7 +211,7 @@ final class SiteRestorer {
         Path directory = createDirectory();
         SnapshotArchives.extractArchive(file, directory);
         var state = new RegionStateMachine();
-        new ControlStateMachine(state).restoreSnapshot(directory);
+        new ControlStateMachine(state, createStorage()).restoreSnapshot(directory);
         return state;
     }
 
@@ -237,6 +240,12 @@ final class SiteRestorer {
 
     private LogRestorer getArchive(String site, LogKind log) {
         return requireNonNull(archives.get(site, log));
+    }
+
+    /** A failure of the store also throws. */
+    private RecordStorage createStorage() throws IOException {
+        storages.add(RecordStorage.createOnDisk(createDirectory(), _ -> {}));
+        return storages.getLast();
     }
 
     private Path createDirectory() throws IOException {

@@ -111,16 +111,17 @@ public final class CenterRecovery {
                         .forEach(restriction -> restrictions
                                 .computeIfAbsent(restriction.getRestrictionId(), _ -> Restriction.newBuilder())
                                 .mergeFrom(restriction));
-                if (part.hasRemovedRestrictionId() || part.hasRevokedTokenId() || part.hasDecisionCopy()) {
+                if (part.hasRevokedTokenId() || part.hasDecisionCopy()) {
                     otherParts.add(part);
                 }
             });
         }
         restrictions.values().forEach(this::mergeRestriction);
+        inputs.cells().values().stream()
+                .flatMap(RegionStateMachine::streamRemovedRestrictionIds)
+                .forEachOrdered(center.getRestrictions()::recoverRemoval);
         for (SnapshotPart part : otherParts) {
-            if (part.hasRemovedRestrictionId()) {
-                center.getRestrictions().recoverRemoval(part.getRemovedRestrictionId());
-            } else if (part.hasDecisionCopy()) {
+            if (part.hasDecisionCopy()) {
                 DecisionCopies.mergeCopy(center, part.getDecisionCopy());
             } else if (center.getPolicies()
                     .findToken(part.getRevokedTokenId())

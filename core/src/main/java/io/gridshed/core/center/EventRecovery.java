@@ -3,10 +3,12 @@ package io.gridshed.core.center;
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.EventSpec;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,13 +19,27 @@ import java.util.TreeMap;
 record EventRecovery(EventTable events) {
     void mergeEvents(Map<String, RegionStateMachine> cells) {
         Map<String, Map<String, RegionEvent>> copiesByEventId = new LinkedHashMap<>();
-        cells.forEach((region, cell) -> cell.getEvents()
+        cells.forEach((region, cell) -> listUnsettledEvents(cell)
                 .forEach(event -> copiesByEventId
                         .computeIfAbsent(event.getEventId(), _ -> new TreeMap<>())
                         .put(region, event)));
         copiesByEventId.forEach(this::mergeEvent);
         copiesByEventId.forEach((eventId, copies) -> Maps.filterValues(copies, RegionEvent::isCancelledLocally)
                 .forEach((region, copy) -> events.recordLocalCancel(eventId, region, copy.getHardEndMillis())));
+    }
+
+    /** Returns the cell's events, oldest first, without the sealed ones that the center knows to be final. */
+    private Collection<RegionEvent> listUnsettledEvents(RegionStateMachine cell) {
+        EventHistory history = cell.getEventHistory();
+        Map<Long, RegionEvent> eventsByNumber = history.indexUnsealedEvents();
+        history.getSealedEvents()
+                .streamKeys(0, Long.MAX_VALUE)
+                .filter(key -> events.findEvent(key.getEventId())
+                        .filter(EventTable::isFinal)
+                        .isEmpty())
+                .forEach(key -> eventsByNumber.put(
+                        key.getEventNumber(), history.getSealedEvents().loadEvent(key)));
+        return eventsByNumber.values();
     }
 
     /** Returns the revision whose fields {@code copy} holds. A cancel raises its revision past amends that it ignored. */

@@ -12,6 +12,8 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.IdPage;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.core.store.RecordStore;
 import io.gridshed.protocol.message.ComfortLimit;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,8 +61,17 @@ public final class DeviceTable {
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final SpellingIndex deviceSpellings = new SpellingIndex(deviceIds);
     private final CurtailedRecords curtailedRecords = new CurtailedRecords();
-    private final ScopeRecords scopeRecords = new ScopeRecords();
+    private final ScopeRecords scopeRecords;
     private volatile int publishedCount;
+
+    public DeviceTable() {
+        this(new MemoryRecordStore());
+    }
+
+    /** @param store receives the {@link ScopeRecords} */
+    public DeviceTable(RecordStore store) {
+        scopeRecords = new ScopeRecords(store);
+    }
 
     public OwnershipTable getOwnershipTable() {
         return ownershipTable;
@@ -266,7 +277,6 @@ public final class DeviceTable {
                         .setColumnPage(ColumnPage.newBuilder().setEndsImages(true))
                         .build()),
                 curtailedRecords.captureParts(),
-                scopeRecords.captureParts(),
                 ownershipTable
                         .captureGroups()
                         .map(group -> SnapshotPart.newBuilder()

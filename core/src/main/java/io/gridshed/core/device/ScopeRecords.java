@@ -4,20 +4,23 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ScopeRecord;
-import io.gridshed.core.region.proto.SnapshotPart;
-import java.util.List;
-import java.util.Map;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * By event, the devices that its feeders or substations had before an import changed a label. Results divide their strata by them, so a
- * record lasts as long as its event. The apply thread writes; any thread reads.
+ * By event, the devices that its feeders or substations had at its seal, or before an import changed a label. Results divide their
+ * strata by them. The apply thread writes; any thread reads.
  */
 public final class ScopeRecords {
-    private final Map<String, ScopeRecord> recordsByEventId = new ConcurrentSkipListMap<>();
+    private final RecordTable<ScopeRecord> records;
+
+    ScopeRecords(RecordStore store) {
+        records = new RecordTable<>(store, TableId.SCOPE_RECORDS, ScopeRecord.parser());
+    }
 
     public static boolean hasLabels(EventScope scope) {
         return scope.getFeedersCount() + scope.getSubstationsCount() > 0;
@@ -35,7 +38,7 @@ public final class ScopeRecords {
     }
 
     public void putRecord(ScopeRecord record) {
-        recordsByEventId.put(record.getEventId(), record);
+        records.putRecord(RecordKey.fromText(record.getEventId()), record);
     }
 
     RoaringBitmap findDevices(EventSpec spec, DeviceTable devices) {
@@ -46,13 +49,8 @@ public final class ScopeRecords {
                 .orElse(present);
     }
 
-    Stream<SnapshotPart> captureParts() {
-        return List.copyOf(recordsByEventId.values()).stream()
-                .map(record -> SnapshotPart.newBuilder().setScopeRecord(record).build());
-    }
-
     private Optional<ScopeRecord> findRecord(EventSpec spec) {
-        return Optional.ofNullable(recordsByEventId.get(spec.getEventId()))
+        return records.findRecord(RecordKey.fromText(spec.getEventId()))
                 .filter(record -> record.getScope().equals(spec.getScope()));
     }
 

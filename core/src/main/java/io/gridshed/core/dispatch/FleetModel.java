@@ -5,15 +5,18 @@ import io.gridshed.core.dispatch.proto.LateRatio;
 import io.gridshed.core.plan.TypeModel;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.SealedEvents;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a region's devices respond, as its committed events have measured it. Running events count too. Immutable. */
 final class FleetModel {
-    private static final int CONSULTED_EVENT_COUNT = 500;
+
     /** A settling curve with fewer reports is too noisy for a later event. */
     private static final int MINIMUM_SETTLING_REPORT_COUNT = 100;
     /** The first round relies on the gain alone, so the gain must be this precise. */
@@ -25,14 +28,15 @@ final class FleetModel {
     private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
 
     /**
-     * @param events oldest first
      * @param previous supplies the fits whose measurements have not changed
      */
-    FleetModel(List<RegionEvent> events, DispatchSettings settings, @Nullable FleetModel previous) {
-        List<ControllerState> states = events.reversed().stream()
-                .map(RegionEvent::controllerState)
-                .filter(state -> state.getTracesCount() > 0)
-                .limit(CONSULTED_EVENT_COUNT)
+    FleetModel(RegionState region, DispatchSettings settings, @Nullable FleetModel previous) {
+        List<ControllerState> states = Stream.concat(
+                        region.getEvents().reverse().stream()
+                                .map(RegionEvent::controllerState)
+                                .filter(state -> state.getTracesCount() > 0),
+                        region.getEventHistory().getSealedEvents().listMeasuredStates().stream())
+                .limit(SealedEvents.MEASURED_STATE_COUNT)
                 .toList();
         for (DeviceType type : DeviceType.ALL) {
             List<ResponseTrace> traces = states.stream()

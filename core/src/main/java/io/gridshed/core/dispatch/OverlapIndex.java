@@ -1,18 +1,25 @@
 package io.gridshed.core.dispatch;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.HoldoutDesign;
+import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.SealedEvents;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.SealedEventKey;
 import io.gridshed.core.selection.Holdout;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -47,13 +54,14 @@ final class OverlapIndex {
     /** Caches the overlap of one set of strata with the finished events, which never changes again. */
     static final class FinishedOverlap {
         private final RoaringBitmap used = new RoaringBitmap();
-        private int eventCount;
+        private final RoaringBitmap eventNumbers = new RoaringBitmap();
+        /** Negative before the first query. */
+        private long sealedCount = -1;
     }
 
     private final RegionState state;
     private final Map<String, Contribution> contributionsByEventId = new HashMap<>();
-    private final Set<String> finishedEventIds = new HashSet<>();
-    private final List<RegionEvent> finishedEvents = new ArrayList<>();
+    private final Map<Long, RegionEvent> finishedEventsByNumber = new HashMap<>();
     private final DeviceCounts useCounts = new DeviceCounts();
     private final DeviceCounts minimumHoldoutCounts = new DeviceCounts();
     private final DeviceCounts emergencyHoldoutCounts = new DeviceCounts();
@@ -110,16 +118,20 @@ final class OverlapIndex {
         if (own != null) {
             counts.decrementCounts(RoaringBitmap.and(own.used(), candidates));
         }
-        for (; finished.eventCount < finishedEvents.size(); finished.eventCount++) {
-            RegionEvent event = finishedEvents.get(finished.eventCount);
-            if (event.getEventId().equals(eventId)) {
-                continue;
-            }
-            for (int i = 0; i < strata.getStratumCount() && !event.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
-                finished.used.or(
-                        RoaringBitmap.and(strata.getMembers(i), event.periods().devices()));
-            }
-        }
+        finishedEventsByNumber.forEach(
+                (number, event) -> addFinishedOverlap(eventId, strata, finished, number, () -> event));
+        SealedEvents sealed = state.getEventHistory().getSealedEvents();
+        long sealedCount = sealed.getTotals().getEventCount();
+        long surveyMillis = IntStream.range(0, strata.getStratumCount())
+                .mapToLong(strata::getSurveyMillis)
+                .reduce(Long.MAX_VALUE, Math::min);
+        Stream<SealedEventKey> keys = finished.sealedCount < 0
+                ? sealed.streamKeys(surveyMillis, Long.MAX_VALUE)
+                : LongStream.rangeClosed(finished.sealedCount + 1, sealedCount).mapToObj(sealed::getKey);
+        keys.filter(key -> key.getEndMillis() >= surveyMillis)
+                .forEach(key -> addFinishedOverlap(
+                        eventId, strata, finished, key.getEventNumber(), () -> sealed.loadEvent(key)));
+        finished.sealedCount = sealedCount;
         return new Overlap(
                 RoaringBitmap.or(counts.findPositive(), finished.used),
                 new Holdout(
@@ -127,15 +139,38 @@ final class OverlapIndex {
                         emergencyHoldoutCounts.copyCounts(candidates).findPositive()));
     }
 
+    private static void addFinishedOverlap(
+            String eventId,
+            Strata strata,
+            FinishedOverlap finished,
+            long otherNumber,
+            Supplier<RegionEvent> loadOther) {
+        if (!finished.eventNumbers.checkedAdd(Math.toIntExact(otherNumber))) {
+            return;
+        }
+        RegionEvent other = loadOther.get();
+        if (other.getEventId().equals(eventId)) {
+            return;
+        }
+        for (int i = 0; i < strata.getStratumCount() && !other.wasFinishedBy(strata.getSurveyMillis(i)); i++) {
+            finished.used.or(
+                    RoaringBitmap.and(strata.getMembers(i), other.periods().devices()));
+        }
+    }
+
     private void indexEvents() {
         long appliedIndex = state.getAppliedIndex();
         if (appliedIndex == indexedLogIndex) {
             return;
         }
-        unstartedCount = 0;
-        long unusedKey = state.getEpoch();
+        EventHistory history = state.getEventHistory();
+        unstartedCount = history.getSealedTotals().getUnstartedCount();
+        long unusedKey = state.getEpoch() + history.getSealedTotals().getOrderKeySum();
+        Set<String> endedEventIds = new HashSet<>(contributionsByEventId.keySet());
+        finishedEventsByNumber.clear();
         HoldoutDesign shared = null;
-        for (RegionEvent event : state.getEvents()) {
+        for (Map.Entry<Long, RegionEvent> entry : history.indexUnsealedEvents().entrySet()) {
+            RegionEvent event = entry.getValue();
             if (event.selectedDevices().isEmpty()) {
                 continue;
             }
@@ -143,6 +178,7 @@ final class OverlapIndex {
                     - event.periods().devices().getLongCardinality();
             Contribution previous = contributionsByEventId.get(event.getEventId());
             if (event.getPhase() != EventPhase.EVENT_PHASE_FINISHED) {
+                endedEventIds.remove(event.getEventId());
                 shared = event.design().hasHoldout() ? event.design().getHoldout() : shared;
                 if (previous == null || !previous.isCurrent(event)) {
                     var next = new Contribution(event, event.periods().devices(), findHoldout(event));
@@ -152,11 +188,11 @@ final class OverlapIndex {
                 continue;
             }
             unusedKey += event.design().getOrderKey();
-            if (finishedEventIds.add(event.getEventId())) {
-                finishedEvents.add(event);
-                replaceContribution(previous, createEmptyContribution(event));
-                contributionsByEventId.remove(event.getEventId());
-            }
+            finishedEventsByNumber.put(entry.getKey(), event);
+        }
+        for (String eventId : endedEventIds) {
+            Contribution ended = requireNonNull(contributionsByEventId.remove(eventId));
+            replaceContribution(ended, createEmptyContribution(ended.event()));
         }
         holdoutKey = shared == null ? HashCommon.murmurHash3(unusedKey) : shared.getKey();
         indexedLogIndex = appliedIndex;

@@ -317,7 +317,7 @@ public final class RoundPlanner {
     }
 
     private FleetModel fitModel() {
-        var model = new FleetModel(state.getEvents(), settings, newestModel);
+        var model = new FleetModel(state, settings, newestModel);
         newestModel = model;
         return model;
     }

@@ -16,7 +16,7 @@ final class BackdatedCancel {
     BackdatedCancel(RegionData data, long cancelMillis) {
         this.data = data;
         this.cancelMillis = cancelMillis;
-        eventIds = data.events.getEvents().stream()
+        eventIds = data.events.getHistory().listEvents(cancelMillis, Long.MAX_VALUE).stream()
                 .filter(event -> event.getLastHardEndMillis() > cancelMillis && !event.wasFinishedBy(cancelMillis))
                 .map(RegionEvent::getEventId)
                 .toList();

@@ -4,11 +4,18 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import io.gridshed.core.region.EventHistory.NumberedEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
+import io.gridshed.core.region.proto.SealEventsEntry;
+import io.gridshed.core.region.proto.SealedEventKey;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.StoredEvent;
+import io.gridshed.core.store.RecordStore;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -16,7 +23,7 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * All events of a region, and the release of their devices.
+ * All events of a region, and the release of their devices. A sealed event is found and changed like any other.
  *
  * <p>The apply thread stages changes with {@link #putEvent}. They become visible to every reader, that thread included,
  * with {@link #publishEvents}, so nobody observes a half-applied entry. An entry stages each event at most once.
@@ -27,7 +34,9 @@ final class EventStore {
 
     private final Map<String, TrackedEvent> stagedEvents = new LinkedHashMap<>();
     private final Map<Release, RoaringBitmap> stagedReleases = new LinkedHashMap<>();
-    private volatile ImmutableMap<String, TrackedEvent> events = ImmutableMap.of();
+    private final Map<String, NumberedEvent> restoredEvents = new LinkedHashMap<>();
+    private final SealedEvents sealed;
+    private volatile EventHistory history;
     private volatile ImmutableList<RegionEvent> eventList = ImmutableList.of();
     private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
     private volatile ImmutableList<TrackedEvent> eventsWithOpenPeriods = ImmutableList.of();
@@ -35,14 +44,24 @@ final class EventStore {
     /** The changes of a batch that release devices for one cause share one record in the history. */
     private record Release(String eventId, AssignmentCause cause, EntryContext context) {}
 
-    EventStore(ShadowStore shadows) {
+    EventStore(ShadowStore shadows, RecordStore store) {
+        sealed = new SealedEvents(store);
+        history = new EventHistory(ImmutableMap.of(), sealed);
         this.shadows = shadows;
     }
 
     Optional<TrackedEvent> findEvent(String eventId) {
-        return Optional.ofNullable(events.get(eventId));
+        NumberedEvent event = history.getUnsealedEvents().get(eventId);
+        return event != null
+                ? Optional.of(event.tracked())
+                : sealed.findKey(eventId).map(sealed::loadTrackedEvent);
     }
 
+    EventHistory getHistory() {
+        return history;
+    }
+
+    /** Returns the unsealed events, oldest first. */
     ImmutableList<RegionEvent> getEvents() {
         return eventList;
     }
@@ -83,21 +102,39 @@ final class EventStore {
         if (stagedEvents.isEmpty()) {
             return ImmutableList.of();
         }
-        events = ImmutableMap.<String, TrackedEvent>builder()
-                .putAll(events)
-                .putAll(stagedEvents)
-                .buildKeepingLast();
-        eventList = events.values().stream().map(TrackedEvent::event).collect(toImmutableList());
-        unfinishedEvents = events.values().stream()
-                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
-                .collect(toImmutableList());
-        eventsWithOpenPeriods = events.values().stream()
-                .filter(tracked -> tracked.event().periods().hasOpenCohorts())
-                .collect(toImmutableList());
+        Map<String, NumberedEvent> unsealed = new LinkedHashMap<>(history.getUnsealedEvents());
+        long eventCount = history.getEventCount();
+        for (TrackedEvent tracked : stagedEvents.values()) {
+            String eventId = tracked.event().getEventId();
+            NumberedEvent known = unsealed.get(eventId);
+            Optional<SealedEventKey> key = known == null ? sealed.findKey(eventId) : Optional.empty();
+            if (key.isPresent()) {
+                sealed.replaceEvent(key.get(), tracked);
+            } else {
+                unsealed.put(eventId, new NumberedEvent(known == null ? ++eventCount : known.number(), tracked));
+            }
+        }
+        publishUnsealedEvents(unsealed);
         ImmutableList<RegionEvent> published =
                 stagedEvents.values().stream().map(TrackedEvent::event).collect(toImmutableList());
         stagedEvents.clear();
         return published;
+    }
+
+    /** Moves the sealable ones of the entry's events out of the heap, and returns them. */
+    List<RegionEvent> sealEvents(SealEventsEntry entry) {
+        Map<String, NumberedEvent> unsealed = new LinkedHashMap<>(history.getUnsealedEvents());
+        List<RegionEvent> moved = new ArrayList<>();
+        for (String eventId : entry.getEventIdsList()) {
+            NumberedEvent event = unsealed.get(eventId);
+            if (event != null && event.tracked().event().isSealable()) {
+                sealed.addEvent(event.tracked(), event.number(), entry.getReadingIntervalSeconds());
+                unsealed.remove(eventId);
+                moved.add(event.tracked().event());
+            }
+        }
+        publishUnsealedEvents(unsealed);
+        return moved;
     }
 
     /** Releases {@code candidates} from whichever events hold them, and returns the devices that were released. */
@@ -157,9 +194,37 @@ final class EventStore {
     }
 
     Stream<SnapshotPart> captureParts() {
-        return events.values().stream()
-                .map(tracked -> SnapshotPart.newBuilder()
-                        .setEvent(EventCodec.encodeEvent(tracked))
+        return history.getUnsealedEvents().values().stream()
+                .map(event -> SnapshotPart.newBuilder()
+                        .setEvent(EventCodec.encodeEvent(event.tracked()).toBuilder()
+                                .setEventNumber(event.number()))
                         .build());
+    }
+
+    /** Call {@link #finishRestore} after the last part. The events of a converted snapshot have no numbers, and none is sealed. */
+    void restoreEvent(StoredEvent stored) {
+        TrackedEvent tracked = EventCodec.decodeEvent(stored);
+        restoredEvents.put(
+                tracked.event().getEventId(),
+                new NumberedEvent(Math.max(stored.getEventNumber(), restoredEvents.size() + 1L), tracked));
+    }
+
+    void finishRestore() {
+        sealed.restoreTotals();
+        publishUnsealedEvents(restoredEvents);
+        restoredEvents.clear();
+    }
+
+    private void publishUnsealedEvents(Map<String, NumberedEvent> unsealed) {
+        history = new EventHistory(ImmutableMap.copyOf(unsealed), sealed);
+        List<TrackedEvent> events =
+                unsealed.values().stream().map(NumberedEvent::tracked).toList();
+        eventList = events.stream().map(TrackedEvent::event).collect(toImmutableList());
+        unfinishedEvents = events.stream()
+                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .collect(toImmutableList());
+        eventsWithOpenPeriods = events.stream()
+                .filter(tracked -> tracked.event().periods().hasOpenCohorts())
+                .collect(toImmutableList());
     }
 }

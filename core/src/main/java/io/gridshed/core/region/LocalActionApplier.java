@@ -53,7 +53,7 @@ final class LocalActionApplier {
      * center has merged.
      */
     void reinstateRestrictions(long timeMillis) {
-        for (LocalAuditRecord record : data.auditLog.getRecords(0, Integer.MAX_VALUE)) {
+        data.auditLog.streamRecords(0).forEachOrdered(record -> {
             Restriction restriction = record.getAction().getAddRestriction();
             if (restriction.getEndMillis() > timeMillis
                     && data.restrictions
@@ -65,7 +65,7 @@ final class LocalActionApplier {
                         data.devices.findDevicesByName(DeviceField.HOME, restriction.getHomeIdsList()));
                 data.restrictions.addRestriction(restriction, devices);
             }
-        }
+        });
     }
 
     private LocalAuditRecord applyNewAction(LocalAction action) {

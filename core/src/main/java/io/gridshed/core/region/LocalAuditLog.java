@@ -5,40 +5,47 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import io.gridshed.core.region.proto.LocalAuditRecord;
-import io.gridshed.core.region.proto.SnapshotPart;
-import java.util.Map;
-import java.util.NavigableMap;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** The hash-chained record of actions taken at the region's own API. The apply thread writes; any thread reads. */
 final class LocalAuditLog {
-    private final NavigableMap<Long, LocalAuditRecord> records = new ConcurrentSkipListMap<>();
-    private final Map<String, LocalAuditRecord> recordsByRequestId = new ConcurrentHashMap<>();
+    private final RecordTable<LocalAuditRecord> records;
+    private final RecordTable<Int64Value> sequencesByRequestId;
+    private volatile long lastSequence;
+    private ByteString lastHash = ByteString.EMPTY;
+
+    LocalAuditLog(RecordStore store) {
+        records = new RecordTable<>(store, TableId.LOCAL_AUDIT_RECORDS, LocalAuditRecord.parser());
+        sequencesByRequestId = new RecordTable<>(store, TableId.LOCAL_AUDIT_SEQUENCES, Int64Value.parser());
+    }
 
     long getLastSequence() {
-        return records.isEmpty() ? 0 : records.lastKey();
+        return lastSequence;
     }
 
     ImmutableList<LocalAuditRecord> getRecords(long afterSequence, int maxCount) {
-        return records.tailMap(afterSequence, false).values().stream()
-                .limit(maxCount)
-                .collect(toImmutableList());
+        return streamRecords(afterSequence).limit(maxCount).collect(toImmutableList());
+    }
+
+    Stream<LocalAuditRecord> streamRecords(long afterSequence) {
+        return records.streamAscending(RecordKey.fromNumbers(afterSequence).getSuccessor(), RecordKey.MAX);
     }
 
     Optional<LocalAuditRecord> findRecord(String requestId) {
-        return Optional.ofNullable(recordsByRequestId.get(requestId));
+        return sequencesByRequestId
+                .findRecord(RecordKey.fromText(requestId))
+                .map(sequence -> records.getRecord(RecordKey.fromNumbers(sequence.getValue())));
     }
 
     LocalAuditRecord appendRecord(LocalAuditRecord.Builder record) {
-        record.setSequence(getLastSequence() + 1)
-                .setPreviousHash(
-                        records.isEmpty()
-                                ? ByteString.EMPTY
-                                : records.lastEntry().getValue().getHash());
+        record.setSequence(lastSequence + 1).setPreviousHash(lastHash);
         byte[] hash = Hashing.sha256().hashBytes(record.build().toByteArray()).asBytes();
         LocalAuditRecord hashed = record.setHash(ByteString.copyFrom(hash)).build();
         storeRecord(hashed);
@@ -46,12 +53,18 @@ final class LocalAuditLog {
     }
 
     void storeRecord(LocalAuditRecord record) {
-        records.put(record.getSequence(), record);
-        recordsByRequestId.put(record.getAction().getRequestId(), record);
+        records.putRecord(RecordKey.fromNumbers(record.getSequence()), record);
+        sequencesByRequestId.putRecord(
+                RecordKey.fromText(record.getAction().getRequestId()), Int64Value.of(record.getSequence()));
+        setLastRecord(record);
     }
 
-    Stream<SnapshotPart> captureParts() {
-        return ImmutableList.copyOf(records.values()).stream()
-                .map(record -> SnapshotPart.newBuilder().setAuditRecord(record).build());
+    void finishRestore() {
+        records.findLastRecord().ifPresent(this::setLastRecord);
+    }
+
+    private void setLastRecord(LocalAuditRecord record) {
+        lastHash = record.getHash();
+        lastSequence = record.getSequence();
     }
 }

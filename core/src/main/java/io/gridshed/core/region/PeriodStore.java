@@ -90,7 +90,7 @@ final class PeriodStore {
 
     /** Moves the periods after {@code resetMillis} back to it, so that no rest counts from a wrong time. */
     void clampPeriods(long logIndex, long resetMillis) {
-        for (RegionEvent event : events.getEvents()) {
+        for (RegionEvent event : events.getHistory().listEvents(resetMillis, Long.MAX_VALUE)) {
             if (Iterables.any(event.periods().getCohorts(), cohort -> cohort.getLatestEndMillis() > resetMillis)) {
                 editPeriods(event.getEventId(), logIndex, resetMillis, PeriodEditor::clampPeriods);
             }

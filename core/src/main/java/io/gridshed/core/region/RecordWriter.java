@@ -4,8 +4,12 @@ import io.gridshed.core.device.CurtailedRecords;
 import io.gridshed.core.region.proto.CurtailedRecord;
 import io.gridshed.core.region.proto.DeviceRecord;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Replaces device records in one entry, without changing whom a recent event's result pays. */
 final class RecordWriter {
@@ -16,6 +20,8 @@ final class RecordWriter {
     private final EntryContext context;
     private @Nullable List<RegionEvent> recentEvents;
     private boolean hasSavedScopes;
+    private final Map<Integer, Map<String, RoaringBitmap>> sealedMembershipsByPage = new HashMap<>();
+    private final Map<String, Boolean> isRecentByEventId = new HashMap<>();
 
     RecordWriter(RegionData data, EntryContext context) {
         this.data = data;
@@ -37,6 +43,7 @@ final class RecordWriter {
         data.devices.setRecord(deviceIndex, record);
     }
 
+    /** A sealed event has had its scope saved with the seal. */
     private void saveScopes() {
         if (!hasSavedScopes) {
             hasSavedScopes = true;
@@ -52,19 +59,36 @@ final class RecordWriter {
             recentEvents =
                     data.events.getEvents().stream().filter(this::isRecent).toList();
             records.removeEvents(eventId -> data.events
-                    .findEvent(eventId)
-                    .map(tracked -> isExpired(tracked.event()))
+                    .getHistory()
+                    .findSummary(eventId)
+                    .map(this::isExpired)
                     .orElse(true));
         }
-        for (RegionEvent event : recentEvents) {
-            if (event.selectedDevices().contains(deviceIndex)) {
-                records.addRecord(CurtailedRecord.newBuilder()
-                        .setEventId(event.getEventId())
+        Stream.concat(
+                        recentEvents.stream()
+                                .filter(event -> event.selectedDevices().contains(deviceIndex))
+                                .map(RegionEvent::getEventId),
+                        streamRecentSealedEventIds(deviceIndex))
+                .forEach(eventId -> records.addRecord(CurtailedRecord.newBuilder()
+                        .setEventId(eventId)
                         .setDeviceIndex(deviceIndex)
                         .setDevice(earlier)
-                        .build());
-            }
-        }
+                        .build()));
+    }
+
+    private Stream<String> streamRecentSealedEventIds(int deviceIndex) {
+        EventHistory history = data.events.getHistory();
+        return sealedMembershipsByPage
+                .computeIfAbsent(
+                        deviceIndex / EventProjection.PAGE_SIZE,
+                        pageIndex ->
+                                history.getSealedEvents().readPage(pageIndex, context.timeMillis() - RETENTION_MILLIS))
+                .entrySet()
+                .stream()
+                .filter(entry -> EventProjection.isSelected(entry.getValue(), deviceIndex))
+                .map(Map.Entry::getKey)
+                .filter(eventId -> isRecentByEventId.computeIfAbsent(
+                        eventId, _ -> isRecent(history.findSummary(eventId).orElseThrow())));
     }
 
     private boolean isRecent(RegionEvent event) {

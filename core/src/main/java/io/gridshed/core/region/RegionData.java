@@ -9,6 +9,7 @@ import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.store.RecordStore;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,21 +19,33 @@ import org.roaringbitmap.RoaringBitmap;
 /** Everything that a snapshot holds, as one store per table. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
 
-    final DeviceTable devices = new DeviceTable();
-    final DeviceRegistry registry = new DeviceTableView(() -> devices);
+    final DeviceTable devices;
+    final DeviceRegistry registry;
     final ShadowStore shadows = new ShadowStore();
-    final EventStore events = new EventStore(shadows);
+    final EventStore events;
     final ImportedPeriods importedPeriods = new ImportedPeriods();
-    final ProgramStore programs = new ProgramStore(devices, new SeasonCounter(devices, events, importedPeriods));
-    final PeriodStore periods = new PeriodStore(devices, shadows, events, programs);
-    final RestrictionStore restrictions = new RestrictionStore();
+    final ProgramStore programs;
+    final PeriodStore periods;
+    final RestrictionStore restrictions;
     final CandidateStore candidates = new CandidateStore();
-    final LocalAuditLog auditLog = new LocalAuditLog();
+    final LocalAuditLog auditLog;
     final DecisionCopyStore decisionCopies = new DecisionCopyStore();
     final FragmentAssembler fragments = new FragmentAssembler();
     final RevokedTokenStore revokedTokens = new RevokedTokenStore();
     final FeederLimitStore feederLimits = new FeederLimitStore();
     final HeaderStore headerStore = new HeaderStore();
+    final RecordStore store;
+
+    RegionData(RecordStore store) {
+        this.store = store;
+        devices = new DeviceTable(store);
+        registry = new DeviceTableView(() -> devices);
+        events = new EventStore(shadows, store);
+        programs = new ProgramStore(devices, new SeasonCounter(devices, events, importedPeriods));
+        periods = new PeriodStore(devices, shadows, events, programs);
+        restrictions = new RestrictionStore(store);
+        auditLog = new LocalAuditLog(store);
+    }
 
     RegionHeader getHeader() {
         return headerStore.getHeader();
@@ -62,7 +75,9 @@ final class RegionData {
                 events.captureParts(),
                 importedPeriods.captureParts(),
                 candidates.captureParts(),
-                auditLog.captureParts(),
+                store.captureEntries()
+                        .map(entry ->
+                                SnapshotPart.newBuilder().setStoreEntry(entry).build()),
                 decisionCopies.captureParts(),
                 fragments.captureParts(),
                 revokedTokens.captureParts(),
@@ -71,15 +86,16 @@ final class RegionData {
     }
 
     /** @throws IllegalArgumentException if the snapshot is truncated */
-    static RegionData restoreParts(Iterator<SnapshotPart> parts) {
-        var data = new RegionData();
+    static RegionData restoreParts(Iterator<SnapshotPart> parts, RecordStore store) {
+        var data = new RegionData(store);
         checkArgument(parts.hasNext(), "The snapshot is empty");
         data.headerStore.restoreHeader(parts.next().getHeader());
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {
                 data.restrictions.refreshIndexes();
-                data.events.publishEvents();
+                data.events.finishRestore();
+                data.auditLog.finishRestore();
                 return data;
             }
             data.restorePart(part);
@@ -96,8 +112,9 @@ final class RegionData {
             case SHADOW_GROUP -> shadows.restoreGroup(part.getShadowGroup());
             case PROGRAM -> programs.storeProgram(part.getProgram());
             case RESTRICTION -> restrictions.restoreRestriction(part.getRestriction());
-            case REMOVED_RESTRICTION_ID -> restrictions.restoreRemoval(part.getRemovedRestrictionId());
-            case EVENT -> events.putEvent(EventCodec.decodeEvent(part.getEvent()));
+            case REMOVED_RESTRICTION_ID -> restrictions.removeRestrictions(List.of(part.getRemovedRestrictionId()));
+            case EVENT -> events.restoreEvent(part.getEvent());
+            case STORE_ENTRY -> store.restoreEntry(part.getStoreEntry());
             case CANDIDATE_TABLE -> candidates.restoreTable(part.getCandidateTable());
             case AUDIT_RECORD -> auditLog.storeRecord(part.getAuditRecord());
             case REVOKED_TOKEN_ID -> revokedTokens.revokeToken(part.getRevokedTokenId());

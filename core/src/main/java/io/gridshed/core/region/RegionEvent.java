@@ -83,6 +83,11 @@ public record RegionEvent(
         return revisions.getLast().isOpen();
     }
 
+    /** Returns whether the event has finished, and no device can still hold one of its curtailments. Once true, it stays so. */
+    public boolean isSealable() {
+        return getPhase() == EventPhase.EVENT_PHASE_FINISHED && !periods.hasOpenCohorts();
+    }
+
     /** Returns whether the event had released its last device, for good, by {@code timeMillis}. A later cancel has no effect. */
     public boolean wasFinishedBy(long timeMillis) {
         for (int index = revisions.size() - 1;

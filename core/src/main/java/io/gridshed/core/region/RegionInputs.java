@@ -130,6 +130,11 @@ public final class RegionInputs {
                 Bitmaps.decodeBitmap(entry.getRound().getAddedDevices());
                 Bitmaps.decodeBitmap(entry.getRound().getReleasedDevices());
             }
+            case SEAL_EVENTS ->
+                checkArgument(
+                        entry.getSealEvents().getReadingIntervalSeconds() > 0,
+                        "reading_interval_seconds=%s must be positive",
+                        entry.getSealEvents().getReadingIntervalSeconds());
             case PRESENCE -> checkPresence(entry.getPresence());
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
@@ -200,6 +205,7 @@ public final class RegionInputs {
                             copy.getChangeCase());
                     checkRegistryChange(copy);
                 });
+            case END_OPT_OUTS_EVENT_ID -> checkId("end_opt_outs_event_id", change.getEndOptOutsEventId());
             case RESTORE_EVENTS ->
                 Iterables.concat(
                                 change.getRestoreEvents().getOpenEventsList(),

@@ -40,10 +40,13 @@ public interface RegionState {
     /** Returns the send window of a read barrier that has just completed. */
     Duration getSendWindow();
 
-    /** Returns all events, finished ones and tombstones included, oldest first. */
+    /** Returns the unsealed events, oldest first. They include every event with an open period. */
     ImmutableList<RegionEvent> getEvents();
 
+    /** Also finds a sealed event. */
     Optional<RegionEvent> findEvent(String eventId);
+
+    EventHistory getEventHistory();
 
     /** Returns a new bitmap of the devices whose confirmation of their present command would change an event's periods. */
     RoaringBitmap findUnconfirmedDevices();

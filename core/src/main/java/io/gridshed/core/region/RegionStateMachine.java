@@ -33,6 +33,8 @@ import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
+import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.core.store.RecordStore;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.Iterator;
@@ -52,7 +54,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class RegionStateMachine implements RegionState {
     public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, 5);
 
-    private volatile RegionData data = new RegionData();
+    private volatile RegionData data = new RegionData(new MemoryRecordStore());
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
     private final ShadowTable shadows = new ShadowView(() -> data);
     private final List<RegionListener> listeners = new CopyOnWriteArrayList<>();
@@ -87,9 +89,20 @@ public final class RegionStateMachine implements RegionState {
         return data.captureParts();
     }
 
-    /** Replaces the state, or throws and changes nothing. */
+    /** Makes the empty state keep its records in {@code store}, instead of the heap. */
+    public void initializeState(RecordStore store) {
+        checkState(getAppliedIndex() == 0, "The state has appliedIndex=%s", getAppliedIndex());
+        data = new RegionData(store);
+    }
+
+    /** Replaces the state by one in the heap. */
     public void restoreSnapshot(Iterator<SnapshotPart> parts) {
-        data = RegionData.restoreParts(parts);
+        restoreSnapshot(parts, new MemoryRecordStore());
+    }
+
+    /** Replaces the state, or throws and changes nothing. {@code store} has the snapshot's records that {@code parts} lacks. */
+    public void restoreSnapshot(Iterator<SnapshotPart> parts, RecordStore store) {
+        data = RegionData.restoreParts(parts, store);
         notifyListeners(RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), getEvents());
     }
 
@@ -200,7 +213,12 @@ public final class RegionStateMachine implements RegionState {
 
     @Override
     public Optional<RegionEvent> findEvent(String eventId) {
-        return data.events.findEvent(eventId).map(TrackedEvent::event);
+        return getEventHistory().findEvent(eventId);
+    }
+
+    @Override
+    public EventHistory getEventHistory() {
+        return data.events.getHistory();
     }
 
     @Override
@@ -301,6 +319,11 @@ public final class RegionStateMachine implements RegionState {
         return data.periods.getLastEndsMillis(devices);
     }
 
+    /** Only for reading. */
+    public RecordStore getRecordStore() {
+        return data.store;
+    }
+
     public RegionHeader getHeader() {
         return data.getHeader();
     }
@@ -321,6 +344,7 @@ public final class RegionStateMachine implements RegionState {
     /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
     public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
         RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
+        optedOut.or(RoaringBitmap.and(devices, data.restrictions.findEndedOptOuts(eventId)));
         optedOut.or(Bitmaps.filterBitmap(
                 devices, deviceIndex -> isOptedOutLocally(deviceIndex) && registry.isOwned(deviceIndex)));
         return optedOut;
@@ -347,6 +371,10 @@ public final class RegionStateMachine implements RegionState {
     /** Streams the restrictions in force by identifier, with their homes but without their devices. */
     public Stream<Restriction> streamRestrictions() {
         return data.restrictions.getRestrictions().stream().map(ActiveRestriction::restriction);
+    }
+
+    public Stream<String> streamRemovedRestrictionIds() {
+        return data.restrictions.streamRemovedIds();
     }
 
     /** Returns {@code deviceIds}, followed by their other spellings that name an owned device. */
@@ -437,6 +465,12 @@ public final class RegionStateMachine implements RegionState {
                 yield success;
             }
             case CLOSE_OWNERSHIP -> new OwnershipApplier(data, context).closePeriods(entry.getCloseOwnership());
+            case SEAL_EVENTS -> {
+                data.events
+                        .sealEvents(entry.getSealEvents())
+                        .forEach(event -> data.devices.getScopeRecords().saveScope(event.getSpec(), data.devices));
+                yield success;
+            }
             case RESET_TIME -> resetTime(context, entry);
             case FRAGMENT -> assembledEntry == null ? success : checkAndApply(logIndex, assembledEntry);
             case ENTRY_NOT_SET -> throw new IllegalStateException("An empty entry passed validation");

@@ -90,6 +90,8 @@ final class RegistryChangeApplier {
             case RESTORE_DEPARTURES ->
                 new RestoreApplier(data, context).restoreDepartures(change.getRestoreDepartures());
             case PUT_OWNERSHIP_LISTS -> ownership.putLists(change.getPutOwnershipLists());
+            case END_OPT_OUTS_EVENT_ID ->
+                new RestrictionApplier(data, context).endOptOuts(change.getEndOptOutsEventId());
             case RESTORE_EVENTS -> new RestoredEvents(data, context).restoreEvents(change.getRestoreEvents());
             case REDIRECT_DEVICES -> ownership.redirectDevices(change.getRedirectDevices());
             case PUT_FEEDER_LIMITS -> data.feederLimits.putLimits(change.getPutFeederLimits());

@@ -38,6 +38,14 @@ final class RestrictionApplier {
         return result.build();
     }
 
+    /** Keeps the opt-outs of an event that can still command a device here, whatever the center has recorded. */
+    void endOptOuts(String eventId) {
+        if (data.events.getUnfinishedEvents().stream()
+                .noneMatch(tracked -> tracked.event().getEventId().equals(eventId))) {
+            data.restrictions.endOptOuts(eventId);
+        }
+    }
+
     ControlResult applyLocalOptOuts(LocalOptOutEntry entry) {
         var optedOut = new RoaringBitmap();
         for (int position = 0; position < entry.getDeviceIndexesCount(); position++) {

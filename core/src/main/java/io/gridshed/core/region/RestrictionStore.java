@@ -1,12 +1,15 @@
 package io.gridshed.core.region;
 
-import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.StringValue;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.IdLists;
 import io.gridshed.core.format.Bitmaps;
@@ -14,15 +17,17 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.StoredRestriction;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -65,11 +70,18 @@ final class RestrictionStore {
     private final NavigableSet<End> ends =
             new TreeSet<>(Comparator.comparingLong(End::timeMillis).thenComparing(End::restrictionId));
 
-    private final Set<String> removedIds = new LinkedHashSet<>();
+    private final RecordTable<StringValue> removedIds;
+    private final RecordTable<BytesValue> endedOptOuts;
+    private final SetMultimap<String, String> idsByEvent = HashMultimap.create();
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnownedDevice = LinkedHashMultimap.create();
 
     private volatile long earliestEndMillis = Long.MAX_VALUE;
+
+    RestrictionStore(RecordStore store) {
+        removedIds = new RecordTable<>(store, TableId.REMOVED_RESTRICTION_IDS, StringValue.parser());
+        endedOptOuts = new RecordTable<>(store, TableId.ENDED_OPT_OUTS, BytesValue.parser());
+    }
 
     RoaringBitmap getExemptDevices() {
         return devicesByEffect.getOrDefault(new Effect(RestrictionKind.RESTRICTION_KIND_EXEMPTION, ""), NO_DEVICES);
@@ -108,7 +120,7 @@ final class RestrictionStore {
      */
     Optional<Restriction> addRestriction(Restriction added, RoaringBitmap addedDevices) {
         String restrictionId = added.getRestrictionId();
-        if (removedIds.contains(restrictionId)) {
+        if (removedIds.findRecord(RecordKey.fromText(restrictionId)).isPresent()) {
             return Optional.empty();
         }
         ActiveRestriction previous = restrictions.getOrDefault(restrictionId, new ActiveRestriction(added, NO_DEVICES));
@@ -168,8 +180,34 @@ final class RestrictionStore {
 
     /** Removes restrictions for good, also those that have not arrived yet. */
     void removeRestrictions(List<String> restrictionIds) {
-        removedIds.addAll(restrictionIds);
-        restrictionIds.forEach(this::removeRestriction);
+        for (String restrictionId : restrictionIds) {
+            removedIds.putRecord(RecordKey.fromText(restrictionId), StringValue.of(restrictionId));
+            removeRestriction(restrictionId);
+        }
+    }
+
+    Stream<String> streamRemovedIds() {
+        return removedIds.streamAscending(RecordKey.MIN, RecordKey.MAX).map(StringValue::getValue);
+    }
+
+    /** Replaces the opt-outs of a finished event by one stored bitmap. */
+    void endOptOuts(String eventId) {
+        if (idsByEvent.containsKey(eventId)) {
+            RoaringBitmap devices = findEndedOptOuts(eventId);
+            for (String restrictionId : new TreeSet<>(idsByEvent.get(eventId))) {
+                devices.or(requireNonNull(restrictions.get(restrictionId)).devices());
+                removeRestriction(restrictionId);
+            }
+            endedOptOuts.putRecord(RecordKey.fromText(eventId), BytesValue.of(Bitmaps.encodeBitmap(devices)));
+        }
+    }
+
+    /** Returns a new bitmap. */
+    RoaringBitmap findEndedOptOuts(String eventId) {
+        return Bitmaps.decodeBitmap(endedOptOuts
+                .findRecord(RecordKey.fromText(eventId))
+                .map(BytesValue::getValue)
+                .orElse(ByteString.EMPTY));
     }
 
     /** Drops devices that left the region. Their restrictions travel in their transfer records. */
@@ -193,21 +231,12 @@ final class RestrictionStore {
     }
 
     Stream<SnapshotPart> captureParts() {
-        ImmutableList<SnapshotPart> removals = removedIds.stream()
-                .map(id -> SnapshotPart.newBuilder().setRemovedRestrictionId(id).build())
-                .collect(toImmutableList());
-        return Stream.concat(
-                removals.stream(),
-                ImmutableList.copyOf(restrictions.values()).stream()
-                        .map(active -> SnapshotPart.newBuilder()
-                                .setRestriction(StoredRestriction.newBuilder()
-                                        .setRestriction(active.restriction())
-                                        .setDevices(Bitmaps.encodeBitmap(active.devices())))
-                                .build()));
-    }
-
-    void restoreRemoval(String restrictionId) {
-        removedIds.add(restrictionId);
+        return ImmutableList.copyOf(restrictions.values()).stream()
+                .map(active -> SnapshotPart.newBuilder()
+                        .setRestriction(StoredRestriction.newBuilder()
+                                .setRestriction(active.restriction())
+                                .setDevices(Bitmaps.encodeBitmap(active.devices())))
+                        .build());
     }
 
     /** Call {@link #refreshIndexes} after the last one. */
@@ -246,6 +275,9 @@ final class RestrictionStore {
         stagedDevicesByEffect
                 .computeIfAbsent(Effect.fromRestriction(restriction), _ -> new RoaringBitmap())
                 .or(addedDevices);
+        if (!restriction.getEventId().isEmpty()) {
+            idsByEvent.put(restriction.getEventId(), restriction.getRestrictionId());
+        }
         if (restriction.getEndMillis() != 0) {
             ends.add(new End(restriction.getEndMillis(), restriction.getRestrictionId()));
             earliestEndMillis = ends.first().timeMillis();
@@ -257,6 +289,7 @@ final class RestrictionStore {
         if (active != null) {
             Restriction restriction = active.restriction();
             ends.remove(new End(restriction.getEndMillis(), restrictionId));
+            idsByEvent.remove(restriction.getEventId(), restrictionId);
             unindexDevices(active, NO_DEVICES);
             unindexLists(restrictionId, restriction.getHomeIdsList(), restriction.getUnownedDeviceIdsList());
         }

@@ -3,6 +3,7 @@ package io.gridshed.core.region;
 import com.google.common.collect.Sets;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceTable;
+import io.gridshed.core.format.Bitmaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,10 @@ record SeasonCounter(DeviceTable devices, EventStore events, ImportedPeriods imp
         var counts = new Int2IntOpenHashMap();
         Consumer<RoaringBitmap> countDevices =
                 counted -> counted.forEach((int deviceIndex) -> counts.addTo(deviceIndex, 1));
-        for (RegionEvent event : events.getEvents()) {
+        // A sealed event has only closed periods, so an enrollment reads none.
+        RoaringBitmap curtailed =
+                Bitmaps.filterBitmap(members, deviceIndex -> devices.getLastCurtailmentEndMillis(deviceIndex) != 0);
+        for (RegionEvent event : events.getHistory().listDeviceEvents(curtailed, startMillis)) {
             if (RoaringBitmap.intersects(members, event.periods().devices())) {
                 event.periods()
                         .groupByOccurrence()

@@ -60,7 +60,7 @@ record UsageTransfer(RegionData data) {
         ListMultimap<Integer, EventEnd> endsByDevice = ArrayListMultimap.create();
         data.importedPeriods.forEachCohort((end, cohort) ->
                 RoaringBitmap.and(cohort, members).forEach((int deviceIndex) -> endsByDevice.put(deviceIndex, end)));
-        for (RegionEvent event : data.events.getEvents()) {
+        for (RegionEvent event : data.events.getHistory().listDeviceEvents(members, 0)) {
             if (!RoaringBitmap.intersects(members, event.periods().devices())) {
                 continue;
             }

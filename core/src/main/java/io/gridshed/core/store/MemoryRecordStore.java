@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryRecordStore implements RecordStore {
     private final NavigableMap<byte[], byte[]> entries = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
+    /** Copies a store that no thread is writing. */
+    public static MemoryRecordStore copyOf(RecordStore source) {
+        var copy = new MemoryRecordStore();
+        source.readRange(new byte[] {0}, new byte[] {-1}, /* isDescending= */ false)
+                .forEachRemaining(entry -> copy.entries.put(entry.getKey(), entry.getValue()));
+        return copy;
+    }
+
     @Override
     public byte @Nullable [] findValue(byte[] key) {
         return entries.get(key);

@@ -27,6 +27,8 @@ public enum TableId {
     ENDED_OPT_OUTS(11),
     /** Event identifier: {@code ScopeRecord}. */
     SCOPE_RECORDS(12),
+    /** Seal sequence: {@code SealedEventKey}. */
+    SEALED_EVENTS_BY_SEQUENCE(13),
 
     // The center's state.
     /** Request identifier: {@code Decision}. */
@@ -57,6 +59,8 @@ public enum TableId {
     OPENADR_EVENTS(44),
     /** Object identifier: object number. */
     OPENADR_EVENT_NUMBERS(45),
+    /** As {@link #RESULT_VERSIONS}: {@code VersionReference}. */
+    RESULT_REFERENCES(46),
 
     // A region's result state.
     /** Attempt identifier, part index: the part's content. */

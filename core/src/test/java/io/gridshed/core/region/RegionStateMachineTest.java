@@ -14,6 +14,7 @@ import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -156,7 +157,7 @@ class RegionStateMachineTest {
                         .createShadow(ShadowKind.SHADOW_KIND_CURTAILMENT)
                         .build());
 
-        DesiredState state = new ShadowCursor(RegionData::new)
+        DesiredState state = new ShadowCursor(() -> new RegionData(new MemoryRecordStore()))
                 .readState(
                         shadows,
                         (_, deviceIndex) -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.store.MemoryRecordStore;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ class RestrictionStoreTest {
     private static final int DEVICE_COUNT = 3 * RestrictionIndex.MAX_INDEXED_DEVICE_COUNT;
 
     private final Random random = new Random(1);
-    private final RestrictionStore store = new RegionData().restrictions;
+    private final RestrictionStore store = new RegionData(new MemoryRecordStore()).restrictions;
 
     @Test
     void visitsNoSingleOptOutOfAnotherDevice() {

@@ -5,20 +5,33 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.store.RecordStore;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.store.RecordStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Connects a {@link RegionStateMachine} to a replicated log. A snapshot is one file of length-delimited parts. */
+/** Connects a {@link RegionStateMachine} to a replicated log. A snapshot is a file of length-delimited parts, and the record store. */
 public final class ControlStateMachine implements StateMachine {
     private static final String SNAPSHOT_FILE_NAME = "region-state.pb";
 
     private final RegionStateMachine state;
 
+    private final RecordStorage storage;
+
+    /** Keeps the whole state in the heap. */
     public ControlStateMachine(RegionStateMachine state) {
         this.state = state;
+        storage = RecordStorage.IN_MEMORY;
+    }
+
+    /** @param state has applied no entry */
+    public ControlStateMachine(RegionStateMachine state, RecordStorage storage) {
+        this.state = state;
+        this.storage = storage;
+        state.initializeState(storage.createStore());
     }
 
     @Override
@@ -30,11 +43,19 @@ public final class ControlStateMachine implements StateMachine {
     @Override
     public Snapshot captureSnapshot() {
         Stream<SnapshotPart> parts = state.captureSnapshot();
-        return directory -> MessageFiles.writeMessages(directory.resolve(SNAPSHOT_FILE_NAME), parts);
+        Snapshot records = storage.captureSnapshot();
+        return directory -> {
+            records.writeTo(directory);
+            MessageFiles.writeMessages(directory.resolve(SNAPSHOT_FILE_NAME), parts);
+        };
     }
 
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
-        MessageFiles.readMessages(directory.resolve(SNAPSHOT_FILE_NAME), SnapshotPart.parser(), state::restoreSnapshot);
+        RecordStore store = storage.restoreStore(directory);
+        MessageFiles.readMessages(
+                directory.resolve(SNAPSHOT_FILE_NAME),
+                SnapshotPart.parser(),
+                parts -> state.restoreSnapshot(parts, store));
     }
 }

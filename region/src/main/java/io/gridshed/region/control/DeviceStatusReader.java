@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Describes one device from committed state and observations. */
 public final class DeviceStatusReader {
@@ -80,7 +81,7 @@ public final class DeviceStatusReader {
 
     private List<DeviceCommand> findCommands(int deviceIndex) {
         List<DeviceCommand> commands = new ArrayList<>();
-        for (RegionEvent event : state.getEvents()) {
+        for (RegionEvent event : state.getEventHistory().listDeviceEvents(RoaringBitmap.bitmapOf(deviceIndex), 0)) {
             if (!event.selectedDevices().contains(deviceIndex)) {
                 continue;
             }

@@ -24,6 +24,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.Spellings;
 import io.gridshed.core.dispatch.CommandedLoad;
+import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -56,7 +57,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -186,14 +186,16 @@ public final class LocalOperations {
     /** The cursor counts the events that are older than the last one that was read. */
     Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         control.startReadBarrier().join();
-        List<RegionEvent> events = state.getEvents();
-        int endIndex = (int) Math.min(events.size(), page.getNumericCursor(events.size()));
+        EventHistory history = state.getEventHistory();
+        long maxNumber = page.getNumericCursor(Long.MAX_VALUE);
         return Page.collectPage(
-                Stream.iterate(endIndex - 1, index -> index >= 0, index -> index - 1)
-                        .filter(index -> !isUnfinishedOnly || statusReader.isUnfinished(events.get(index))),
+                isUnfinishedOnly
+                        ? history.indexUnsealedEvents().headMap(maxNumber, true).descendingMap().entrySet().stream()
+                                .filter(entry -> statusReader.isUnfinished(entry.getValue()))
+                        : history.streamSummaries(maxNumber),
                 page.limit(),
-                String::valueOf,
-                index -> summarizeEvent(events.get(index)));
+                entry -> Long.toString(entry.getKey() - 1),
+                entry -> summarizeEvent(entry.getValue()));
     }
 
     int countRounds(String eventId) {

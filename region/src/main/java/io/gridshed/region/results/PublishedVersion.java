@@ -2,38 +2,30 @@ package io.gridshed.region.results;
 
 import com.github.luben.zstd.ZstdException;
 import com.google.common.hash.HashCode;
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.BytesValue;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.results.proto.StoredVersion;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordTable;
 import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.ResultRow;
-import io.gridshed.server.results.RegionResultsClient;
 import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** A version in the store, with the immutable file that holds its parts. */
+/** A version in the store, with the table that holds its parts. */
 record PublishedVersion(
         PublishedManifest<RegionalManifest> published,
         StoredVersion stored,
-        Path file,
+        RecordTable<BytesValue> parts,
         Consumer<Throwable> fatalErrorHandler) {
-    static PublishedVersion locateVersion(StoredVersion stored, Path directory, Consumer<Throwable> fatalErrorHandler) {
-        return new PublishedVersion(
-                RegionResultsClient.parseManifest(stored.getPublication().getManifest()),
-                stored,
-                directory.resolve(stored.getPublication().getAttemptId() + ".parts"),
-                fatalErrorHandler);
-    }
 
     RegionalManifest getManifest() {
         return published.manifest();
@@ -49,7 +41,8 @@ record PublishedVersion(
     }
 
     List<ControlSums> readControlSums() {
-        return IntStream.range(getManifest().pageCount(), stored.getPartEndOffsetsCount())
+        return IntStream.range(
+                        getManifest().pageCount(), stored.getPublication().getPartCount())
                 .mapToObj(partIndex ->
                         decodePart(partIndex, part -> ResultEncoding.decompressJson(part, ControlSums.class)))
                 .toList();
@@ -67,20 +60,17 @@ record PublishedVersion(
         try {
             return decoder.apply(readPart(partIndex));
         } catch (ZstdException e) {
-            var corruption = new IOException("File " + file + " is corrupt in partIndex=" + partIndex, e);
+            var corruption = new IOException(
+                    "The result version with attempt_id="
+                            + stored.getPublication().getAttemptId() + " is corrupt in partIndex=" + partIndex,
+                    e);
             fatalErrorHandler.accept(corruption);
             throw new UncheckedIOException(corruption);
         }
     }
 
-    private ByteString readPart(int partIndex) {
-        long startOffset = partIndex == 0 ? 0 : stored.getPartEndOffsets(partIndex - 1);
-        try {
-            return UnsafeByteOperations.unsafeWrap(MoreFiles.asByteSource(file)
-                    .slice(startOffset, stored.getPartEndOffsets(partIndex) - startOffset)
-                    .read());
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read partIndex=" + partIndex + " of " + file, e);
-        }
+    ByteString readPart(int partIndex) {
+        return parts.getRecord(RecordKey.fromNumbers(stored.getPublication().getAttemptId(), partIndex))
+                .getValue();
     }
 }

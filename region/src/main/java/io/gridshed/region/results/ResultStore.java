@@ -1,14 +1,17 @@
 package io.gridshed.region.results;
 
-import static com.google.common.base.Preconditions.checkState;
-
-import com.google.common.collect.ImmutableList;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
-import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.readings.RetentionPins;
+import io.gridshed.core.results.VersionTable;
 import io.gridshed.core.results.proto.AddPart;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
@@ -16,11 +19,18 @@ import io.gridshed.core.results.proto.RegionResultSnapshot;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.results.proto.StoredVersion;
 import io.gridshed.core.results.proto.TimeRange;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
+import io.gridshed.core.store.proto.VersionReference;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.readings.ResultState;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.FatalErrors;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.store.RecordStorage;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -30,57 +40,67 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The result versions of a region, as a part of the state of its readings log.
  *
- * <p>The parts of the one open attempt stay in memory, and become a file only when their manifest applies, so no
- * version is ever partly visible. Files are not synced: the log and its snapshots rebuild them at every start. Any
- * thread may read.
+ * <p>The parts of the one open attempt stay in memory, and enter the record store only when their manifest applies, so
+ * no version is ever partly visible. Any thread may read.
  */
-public final class ResultStore implements ResultState, RetentionPins {
+public final class ResultStore implements ResultState, RetentionPins, AutoCloseable {
     /** No input of a result is earlier than this before its window: the look-back, and a margin for whole days. */
     static final long MAX_INPUT_AGE_MILLIS =
             Duration.ofDays(VerificationParameters.MAX_LOOK_BACK_DAYS + 2).toMillis();
 
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final StoredFormat SNAPSHOT_FORMAT = new StoredFormat("result snapshot", 1, 2);
     private static final String STATE_FILE = "state";
     private static final String OPEN_PARTS_FILE = "open-parts";
 
-    private final Path directory;
+    private record Tables(
+            VersionTable<StoredVersion> versions,
+            RecordTable<BytesValue> parts,
+            RecordTable<Int64Value> methodChangeSequences,
+            Cache<Long, PublishedVersion> loadedVersions) {
+        Tables(RecordStore store) {
+            this(
+                    new VersionTable<>(store, StoredVersion.parser()),
+                    new RecordTable<>(store, TableId.RESULT_PARTS, BytesValue.parser()),
+                    new RecordTable<>(store, TableId.METHOD_CHANGE_SEQUENCES, Int64Value.parser()),
+                    CacheBuilder.newBuilder().weakValues().build());
+        }
+    }
+
+    private final RecordStorage storage;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final Map<String, ImmutableList<PublishedVersion>> versionsByEventId = new ConcurrentHashMap<>();
+    private volatile Tables tables;
     private volatile ImmutableRangeSet<Long> retainedMillis = ImmutableRangeSet.of();
     private volatile long releasedBeforeMillis;
-    private final Map<String, Long> methodChangeSequences = new ConcurrentSkipListMap<>();
-    private final List<PublishedVersion> versionsInLogOrder = new ArrayList<>();
+
     private final NavigableMap<Integer, AddPart> openParts = new TreeMap<>();
     private long openAttemptId;
 
-    /** Creates an empty store, and deletes the content of {@code directory}. */
-    public ResultStore(Path directory) throws IOException {
-        this(directory, FatalErrors::haltProcess);
+    /** Creates an empty store, which owns {@code storage}. */
+    public ResultStore(RecordStorage storage) {
+        this(storage, FatalErrors::haltProcess);
     }
 
-    /** @param fatalErrorHandler called when a version's file is corrupt */
-    ResultStore(Path directory, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    /** @param fatalErrorHandler called when a part of a version is corrupt */
+    ResultStore(RecordStorage storage, Consumer<Throwable> fatalErrorHandler) {
         this.fatalErrorHandler = fatalErrorHandler;
-        this.directory = Files.createDirectories(directory);
-        MoreFiles.deleteDirectoryContents(directory);
+        this.storage = storage;
+        tables = new Tables(storage.createStore());
     }
 
-    /** Call this only once the control log is open: its lock proves that no other process uses the node's files. */
-    public static ResultStore openStore(NodeContext context) throws IOException {
-        return new ResultStore(context.dataDirectory().resolve("results"));
+    public static ResultStore openStore(NodeContext context) {
+        return new ResultStore(
+                context.runtime().createRecordStorage(context.dataDirectory().resolve("results")));
     }
 
     @Override
@@ -90,7 +110,10 @@ public final class ResultStore implements ResultState, RetentionPins {
 
     /** Returns the highest sequence with which an attempt has begun to change the event's method, or 0. */
     long getMethodChangeSequence(String eventId) {
-        return methodChangeSequences.getOrDefault(eventId, 0L);
+        return tables.methodChangeSequences
+                .findRecord(RecordKey.fromText(eventId))
+                .map(Int64Value::getValue)
+                .orElse(0L);
     }
 
     long getReleasedBeforeMillis() {
@@ -107,7 +130,34 @@ public final class ResultStore implements ResultState, RetentionPins {
 
     /** Returns the versions of an event, oldest first. */
     List<PublishedVersion> getVersions(String eventId) {
-        return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
+        return tables.versions.listSequences(eventId).stream()
+                .map(this::getVersion)
+                .toList();
+    }
+
+    PublishedVersion getVersion(long attemptId) {
+        Tables current = tables;
+        PublishedVersion version = current.loadedVersions.getIfPresent(attemptId);
+        if (version == null) {
+            StoredVersion stored = current.versions.getVersion(attemptId);
+            version = new PublishedVersion(
+                    RegionResultsClient.parseManifest(stored.getPublication().getManifest()),
+                    stored,
+                    current.parts,
+                    fatalErrorHandler);
+            current.loadedVersions.put(attemptId, version);
+        }
+        return version;
+    }
+
+    /** Returns that of the newest version, or 0. */
+    long getLastAttemptId() {
+        return tables.versions.getLastSequence();
+    }
+
+    /** Lazily streams the later versions in log order. A reference's sequence is its attempt identifier. */
+    Stream<VersionReference> streamReferences(long afterAttemptId) {
+        return tables.versions.streamReferences(afterAttemptId);
     }
 
     Optional<PublishedVersion> findVersion(String eventId, int number) {
@@ -117,7 +167,10 @@ public final class ResultStore implements ResultState, RetentionPins {
     }
 
     List<PublishedVersion> listNewestVersions() {
-        return versionsByEventId.values().stream().map(List::getLast).toList();
+        return tables.versions
+                .streamNewestVersions("")
+                .map(stored -> getVersion(stored.getPublication().getAttemptId()))
+                .toList();
     }
 
     @Override
@@ -148,12 +201,11 @@ public final class ResultStore implements ResultState, RetentionPins {
 
     @Override
     public StateMachine.Snapshot captureSnapshot() {
-        List<PublishedVersion> versions = List.copyOf(versionsInLogOrder);
+        StateMachine.Snapshot records = storage.captureSnapshot();
         List<AddPart> parts = List.copyOf(openParts.values());
         RegionResultSnapshot.Builder state = RegionResultSnapshot.newBuilder()
-                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+                .setFormatVersion(SNAPSHOT_FORMAT.currentVersion())
                 .setAttemptId(openAttemptId)
-                .putAllMethodChangeSequences(methodChangeSequences)
                 .setReleasedBeforeMillis(releasedBeforeMillis);
         for (Range<Long> range : retainedMillis.asRanges()) {
             state.addRetainedRangesBuilder()
@@ -161,10 +213,7 @@ public final class ResultStore implements ResultState, RetentionPins {
                     .setEndMillis(range.upperEndpoint());
         }
         return snapshotDirectory -> {
-            for (PublishedVersion version : versions) {
-                state.addVersions(version.stored());
-                Files.createLink(snapshotDirectory.resolve(version.file().getFileName()), version.file());
-            }
+            records.writeTo(snapshotDirectory);
             Files.write(snapshotDirectory.resolve(STATE_FILE), state.build().toByteArray());
             try (OutputStream output = openOutput(snapshotDirectory.resolve(OPEN_PARTS_FILE))) {
                 for (AddPart part : parts) {
@@ -174,22 +223,15 @@ public final class ResultStore implements ResultState, RetentionPins {
         };
     }
 
-    /** Versions are only ever appended, so the snapshot extends the present ones, and their readers are unaffected. */
     @Override
     public void restoreSnapshot(Path snapshotDirectory) throws IOException {
         var state = RegionResultSnapshot.parseFrom(Files.readAllBytes(snapshotDirectory.resolve(STATE_FILE)));
-        checkState(
-                state.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
-                "%s has the unsupported format_version=%s",
-                snapshotDirectory,
-                state.getFormatVersion());
-        for (StoredVersion stored :
-                state.getVersionsList().subList(versionsInLogOrder.size(), state.getVersionsCount())) {
-            PublishedVersion version = PublishedVersion.locateVersion(stored, directory, fatalErrorHandler);
-            Files.createLink(
-                    version.file(), snapshotDirectory.resolve(version.file().getFileName()));
-            addVersion(version);
+        SNAPSHOT_FORMAT.checkVersion(state.getFormatVersion());
+        var restored = new Tables(storage.restoreStore(snapshotDirectory));
+        for (StoredVersion stored : state.getVersionsList()) {
+            addVersion(restored, stored, VersionFileReader.readParts(snapshotDirectory, stored));
         }
+        tables = restored;
         releasedBeforeMillis = state.getReleasedBeforeMillis();
         retainedMillis = convertRanges(state.getRetainedRangesList());
         raiseMethodChangeSequences(state.getMethodChangeSequencesMap());
@@ -202,8 +244,14 @@ public final class ResultStore implements ResultState, RetentionPins {
         }
     }
 
+    @Override
+    public void close() {
+        storage.close();
+    }
+
     private void raiseMethodChangeSequences(Map<String, Long> sequences) {
-        sequences.forEach((eventId, sequence) -> methodChangeSequences.merge(eventId, sequence, Math::max));
+        sequences.forEach((eventId, sequence) -> tables.methodChangeSequences.putRecord(
+                RecordKey.fromText(eventId), Int64Value.of(Math.max(sequence, getMethodChangeSequence(eventId)))));
     }
 
     private void replaceAttempt(long attemptId) {
@@ -232,7 +280,7 @@ public final class ResultStore implements ResultState, RetentionPins {
         return "";
     }
 
-    private String publishVersion(PublishVersion publication) throws IOException {
+    private String publishVersion(PublishVersion publication) {
         if (publication.getAttemptId() != openAttemptId) {
             return describeClosedAttempt(publication.getAttemptId());
         }
@@ -247,31 +295,25 @@ public final class ResultStore implements ResultState, RetentionPins {
             return "previous_hash=" + publication.getPreviousHash() + " is not the newest, " + newestHash;
         }
         StoredVersion.Builder stored = StoredVersion.newBuilder().setPublication(publication);
-        long endOffset = 0;
-        for (AddPart part : parts.values()) {
-            endOffset += part.getContent().size();
-            stored.addPartRoots(part.getRoot()).addPartEndOffsets(endOffset);
-        }
-        PublishedVersion version = PublishedVersion.locateVersion(stored.build(), directory, fatalErrorHandler);
-        try (OutputStream output = openOutput(version.file())) {
-            for (AddPart part : parts.values()) {
-                part.getContent().writeTo(output);
-            }
-        }
-        addVersion(version);
+        parts.values().forEach(part -> stored.addPartRoots(part.getRoot()));
+        addVersion(
+                tables,
+                stored.build(),
+                parts.values().stream().map(AddPart::getContent).toList());
         replaceAttempt(0);
         return "";
     }
 
-    private void addVersion(PublishedVersion version) {
-        versionsInLogOrder.add(version);
-        String eventId = version.stored().getPublication().getEventId();
-        versionsByEventId.put(
-                eventId,
-                ImmutableList.<PublishedVersion>builder()
-                        .addAll(getVersions(eventId))
-                        .add(version)
-                        .build());
+    private static void addVersion(Tables target, StoredVersion stored, List<ByteString> parts) {
+        PublishVersion publication = stored.getPublication();
+        for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+            target.parts.putRecord(
+                    RecordKey.fromNumbers(publication.getAttemptId(), partIndex), BytesValue.of(parts.get(partIndex)));
+        }
+        target.versions.addVersion(
+                publication.getEventId(),
+                publication.getAttemptId(),
+                stored.toBuilder().clearPartEndOffsets().build());
     }
 
     private static String describeClosedAttempt(long attemptId) {

@@ -1,7 +1,9 @@
 package io.gridshed.region.results;
 
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.SealedEvents;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.LostPeriod;
@@ -13,12 +15,15 @@ import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.node.ThreadPriorities;
 import io.grpc.Status;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -27,18 +32,20 @@ import org.jspecify.annotations.Nullable;
 /** Computes an event's figures from the region's two logs, for versions and views alike. Thread-safe. */
 final class VersionCalculator implements AutoCloseable {
     private static final int WORKER_NICE_INCREMENT = 15;
+    /** Exceeds a rebound period, and an adjustment period with the rebound before it. */
+    private static final long OVERLAP_MARGIN_MILLIS = Duration.ofHours(12).toMillis();
 
     /**
-     * An ended event and those that may share its devices, as of {@code controlIndex}.
+     * An ended event and those that may share its intervals, as of {@code controlIndex}.
      *
-     * @param lostWindows when devices may have followed the lost commands of other events
+     * @param furtherWindows of the sealed events and the lost commands in the look-back
      */
     record ControlCut(
             long controlIndex,
             RegionEvent event,
             List<RegionEvent> otherEvents,
             LostResults lost,
-            List<EventWindow> lostWindows) {
+            List<EventWindow> furtherWindows) {
         @Nullable
         LostPeriod findLostPeriod() {
             return lost.findLostPeriod(event);
@@ -69,22 +76,35 @@ final class VersionCalculator implements AutoCloseable {
     /** @throws io.grpc.StatusRuntimeException if the event is unknown or running */
     ControlCut captureCut(String eventId, Predicate<String> isVersionLost) {
         long controlIndex = control.getState().getAppliedIndex();
-        List<RegionEvent> events = control.getState().getEvents().stream()
-                .flatMap(event -> event.findAsOf(controlIndex).stream())
-                .toList();
-        RegionEvent event = findEndedEvent(events, eventId);
-        List<RegionEvent> otherEvents = events.stream()
-                .filter(other -> !other.getEventId().equals(eventId))
-                .toList();
+        EventHistory history = control.getState().getEventHistory();
+        RegionEvent event =
+                getEndedEvent(history.findEvent(eventId).flatMap(found -> found.findAsOf(controlIndex)), eventId);
+        BiFunction<Long, Long, List<RegionEvent>> listOtherEvents = (startMillis, endMillis) ->
+                history.listEvents(startMillis - OVERLAP_MARGIN_MILLIS, endMillis + OVERLAP_MARGIN_MILLIS).stream()
+                        .filter(other -> !other.getEventId().equals(eventId))
+                        .flatMap(other -> other.findAsOf(controlIndex).stream())
+                        .toList();
+        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        long lookBackMillis = window.startMillis() - ResultStore.MAX_INPUT_AGE_MILLIS;
+        // An event on the date of the start counts, also if it is later.
+        long lookAheadMillis = window.startMillis() + 3 * OVERLAP_MARGIN_MILLIS;
         LostResults lost = LostResults.findLostResults(control.getState(), isVersionLost);
+        Stream<EventWindow> lostWindows = lost.streamWindows(lost.gaps().stream()
+                .filter(gap -> gap.getEndMillis() >= lookBackMillis && gap.getStartMillis() <= lookAheadMillis)
+                .flatMap(gap -> listOtherEvents.apply(gap.getStartMillis(), gap.getEndMillis()).stream())
+                .toList());
+        Stream<EventWindow> sealedWindows = history.getSealedEvents()
+                .streamKeys(lookBackMillis, lookAheadMillis)
+                .filter(key -> key.getHasSelection() && !key.getEventId().equals(eventId))
+                .map(SealedEvents::getWindow);
         return new ControlCut(
                 controlIndex,
                 event,
-                otherEvents.stream()
+                listOtherEvents.apply(window.rampInStartMillis(), window.rampOutEndMillis()).stream()
                         .filter(other -> !other.selectedDevices().isEmpty())
                         .toList(),
                 lost,
-                lost.streamWindows(otherEvents).toList());
+                Stream.concat(lostWindows, sealedWindows).toList());
     }
 
     /** @param pageConsumer receives the pages in order, on the calling thread */
@@ -107,15 +127,12 @@ final class VersionCalculator implements AutoCloseable {
         }
     }
 
-    private RegionEvent findEndedEvent(List<RegionEvent> events, String eventId) {
-        RegionEvent event = events.stream()
-                .filter(candidate -> candidate.getEventId().equals(eventId))
-                .findFirst()
-                .orElseThrow(() -> Status.NOT_FOUND
-                        .withDescription(
-                                "region=%s has no event_id=%s: it has not received the event, or has lost it in a rebuild or restore"
-                                        .formatted(region.name(), eventId))
-                        .asRuntimeException());
+    private RegionEvent getEndedEvent(Optional<RegionEvent> found, String eventId) {
+        RegionEvent event = found.orElseThrow(() -> Status.NOT_FOUND
+                .withDescription(
+                        "region=%s has no event_id=%s: it has not received the event, or has lost it in a rebuild or restore"
+                                .formatted(region.name(), eventId))
+                .asRuntimeException());
         if (event.isRunning()) {
             throw Status.FAILED_PRECONDITION
                     .withDescription("event_id=%s has no result yet: it runs in region=%s until %s"
@@ -144,7 +161,7 @@ final class VersionCalculator implements AutoCloseable {
                         .toEpochMilli();
         List<LocalDate> eventDays = Stream.concat(
                         cut.otherEvents.stream().map(other -> EventWindow.computeWindow(other, intervalSeconds)),
-                        cut.lostWindows.stream())
+                        cut.furtherWindows.stream())
                 .flatMap(other -> other.listDates(region.timeZone()).stream())
                 .filter(date -> isInLookBack(date, eventDate) && (crossesMidnight || !date.equals(eventDate)))
                 .toList();

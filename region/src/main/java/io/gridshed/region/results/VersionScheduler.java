@@ -1,9 +1,15 @@
 package io.gridshed.region.results;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.SealedEvents;
+import io.gridshed.core.region.proto.SealedEventKey;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultSettings;
@@ -17,6 +23,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,7 +43,9 @@ final class VersionScheduler {
     private static final int MAX_BATCH_DEVICE_COUNT = 60_000;
 
     /** The last search for late data, which covered the readings log up to {@code readingsIndex}. */
-    private record Check(long timeMillis, long readingsIndex) {}
+    private record Check(long timeMillis, long readingsIndex) {
+        static final Check NONE = new Check(0, 0);
+    }
 
     /** @param check null unless the version is for late data */
     private record DueVersion(String reason, @Nullable Check check) {
@@ -41,6 +53,9 @@ final class VersionScheduler {
             this(reason, null);
         }
     }
+
+    /** What decides whether a version of an event that does not run is due. A sealed event is not loaded for it. */
+    private record Candidate(String eventId, boolean isOpen, boolean hasSteps, EventWindow window) {}
 
     private final ResultSettings settings;
     private final ControlPlane control;
@@ -50,6 +65,9 @@ final class VersionScheduler {
     private final TaskRunner tasks;
     private final Map<String, Check> lastChecks = new HashMap<>();
     private final Map<String, Long> retryMillis = new HashMap<>();
+    private final SealedEventQueue sealedQueue;
+    /** The newest version whose overlapping events were scheduled. Negative before the first pass. */
+    private long lastAttemptId = -1;
 
     VersionScheduler(
             ResultSettings settings,
@@ -64,14 +82,20 @@ final class VersionScheduler {
         this.store = store;
         this.publisher = publisher;
         this.tasks = tasks;
+        sealedQueue = new SealedEventQueue(settings.restatementIntervalS() * 1000L);
     }
 
     void publishDueVersions() {
         tasks.runGuarded(TASK_NAME, publisher::releaseExpiredEvidence);
+        if (!publisher.canPublish()) {
+            return;
+        }
         List<RegionEvent> batch = new ArrayList<>();
         var batchDevices = new RoaringBitmap();
-        for (RegionEvent event : control.getState().getEvents()) {
-            if (findDueVersion(event) != null) {
+        for (Candidate candidate : listCandidates()) {
+            if (findDueVersion(candidate) != null) {
+                RegionEvent event =
+                        control.getState().findEvent(candidate.eventId).orElseThrow();
                 RoaringBitmap devices = RoaringBitmap.or(
                         event.selectedDevices(),
                         Strata.fromDesign(event.design()).getCandidates());
@@ -87,6 +111,92 @@ final class VersionScheduler {
         publishBatch(batch, batchDevices);
     }
 
+    private List<Candidate> listCandidates() {
+        long nowMillis = control.getRegionTimeMillis();
+        SealedEvents sealed = control.getState().getEventHistory().getSealedEvents();
+        scheduleOverlappingEvents(sealed, nowMillis);
+        List<Candidate> candidates = new ArrayList<>();
+        for (SealedEventKey key : sealedQueue.pollDueKeys(sealed, nowMillis)) {
+            var candidate = new Candidate(
+                    key.getEventId(), /* isOpen= */ false, key.getHasSteps(), SealedEvents.getWindow(key));
+            if (findDueVersion(candidate) != null) {
+                candidates.add(candidate);
+                sealedQueue.scheduleEvent(key, nowMillis);
+            } else {
+                findNextCheckMillis(candidate, nowMillis)
+                        .ifPresent(dueMillis -> sealedQueue.scheduleEvent(key, dueMillis));
+            }
+        }
+        control.getState().getEvents().stream()
+                .filter(event -> !event.isRunning())
+                .map(this::createCandidate)
+                .forEach(candidates::add);
+        return candidates;
+    }
+
+    /** Schedules the sealed events for which a new version may make {@link #sharesIntervalsWithNewerMethod} true. */
+    private void scheduleOverlappingEvents(SealedEvents sealed, long nowMillis) {
+        lastAttemptId = lastAttemptId < 0 ? store.getLastAttemptId() : lastAttemptId;
+        RangeSet<Long> windows = TreeRangeSet.create();
+        store.streamReferences(lastAttemptId).forEachOrdered(reference -> {
+            VerificationParameters parameters =
+                    store.getVersion(reference.getSequence()).getManifest().parameters();
+            windows.add(Range.closed(
+                    parameters.windowStart().toEpochMilli(),
+                    parameters.windowEnd().toEpochMilli()));
+            lastAttemptId = reference.getSequence();
+        });
+        windows.asRanges().stream()
+                .flatMap(window -> sealed.streamKeys(window.lowerEndpoint(), window.upperEndpoint()))
+                .forEach(key -> sealedQueue.scheduleEvent(key, nowMillis));
+    }
+
+    /** Returns nothing once the final version is due, since the sweep then suffices. */
+    private OptionalLong findNextCheckMillis(Candidate event, long nowMillis) {
+        long finalMillis = event.window.endMillis() + settings.finalDelayS() * 1000L;
+        OptionalLong nextMillis = LongStream.of(
+                        event.window.endMillis() + settings.provisionalDelayS() * 1000L,
+                        Math.min(
+                                finalMillis,
+                                getLastCheckMillis(event.eventId) + settings.restatementIntervalS() * 1000L),
+                        finalMillis,
+                        retryMillis.getOrDefault(event.eventId, 0L))
+                .filter(timeMillis -> timeMillis > nowMillis)
+                .min();
+        if (nextMillis.isEmpty()) {
+            retryMillis.remove(event.eventId);
+            // A check past the newest cut has found that late readings change no figure.
+            lastChecks.computeIfPresent(
+                    event.eventId,
+                    (eventId, check) -> check.readingsIndex
+                                    > store.getVersions(eventId)
+                                            .getLast()
+                                            .getManifest()
+                                            .cut()
+                                            .readingsIndex()
+                            ? new Check(0, check.readingsIndex)
+                            : null);
+        }
+        return nextMillis;
+    }
+
+    private long getLastCheckMillis(String eventId) {
+        PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
+        return newest == null
+                ? 0
+                : Math.max(
+                        lastChecks.getOrDefault(eventId, Check.NONE).timeMillis,
+                        newest.getManifest().publishedAt().toEpochMilli());
+    }
+
+    private Candidate createCandidate(RegionEvent event) {
+        return new Candidate(
+                event.getEventId(),
+                event.isOpen(),
+                event.getSpec().hasPosition(),
+                EventWindow.computeWindow(event, source.getIntervalSeconds()));
+    }
+
     private void publishBatch(List<RegionEvent> events, RoaringBitmap devices) {
         if (events.size() > 1) {
             source.runBatch(devices, () -> events.forEach(this::publishIfDue));
@@ -97,7 +207,7 @@ final class VersionScheduler {
 
     /** A request may have published the version since the batch was formed. */
     private void publishIfDue(RegionEvent event) {
-        DueVersion due = findDueVersion(event);
+        DueVersion due = event.isRunning() ? null : findDueVersion(createCandidate(event));
         if (due == null) {
             return;
         }
@@ -124,25 +234,23 @@ final class VersionScheduler {
         }
     }
 
-    private @Nullable DueVersion findDueVersion(RegionEvent event) {
-        String eventId = event.getEventId();
+    private @Nullable DueVersion findDueVersion(Candidate event) {
+        String eventId = event.eventId;
         long nowMillis = control.getRegionTimeMillis();
-        if (event.isRunning()
-                || store.isClosed(eventId)
+        if (store.isClosed(eventId)
                 || !publisher.canPublish()
                 || publisher.hasLostVersions(eventId)
                 || nowMillis < retryMillis.getOrDefault(eventId, 0L)) {
             return null;
         }
-        long elapsedMillis = nowMillis
-                - EventWindow.computeWindow(event, source.getIntervalSeconds()).endMillis();
+        long elapsedMillis = nowMillis - event.window.endMillis();
         PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
         if (newest == null) {
             return elapsedMillis >= settings.provisionalDelayS() * 1000L
                     ? new DueVersion(event.isOpen() ? "The event has paused" : "The event has ended")
                     : null;
         }
-        if (event.getSpec().hasPosition()
+        if (event.hasSteps
                 && elapsedMillis >= settings.provisionalDelayS() * 1000L
                 && newest.getManifest().parameters().windowEnd().toEpochMilli() < nowMillis - elapsedMillis) {
             return new DueVersion("Another occurrence of the event has ended");
@@ -158,24 +266,32 @@ final class VersionScheduler {
     }
 
     /** Method versions divide shared intervals differently, so a mix of them could credit one interval to two events. */
-    private boolean sharesIntervalsWithNewerMethod(RegionEvent event, RegionalManifest newest) {
+    private boolean sharesIntervalsWithNewerMethod(Candidate event, RegionalManifest newest) {
         int methodVersion = newest.parameters().resolveMethodVersion();
         if (methodVersion == VerificationParameters.METHOD_VERSION) {
             return false;
         }
-        EventWindow window = EventWindow.computeWindow(event, source.getIntervalSeconds());
-        return control.getState().getEvents().stream().anyMatch(other -> {
-            PublishedVersion version = Iterables.getLast(store.getVersions(other.getEventId()), null);
-            return version != null
-                    && version.getManifest().parameters().resolveMethodVersion() > methodVersion
-                    && window.overlapsWindow(version.getManifest().parameters())
-                    && RoaringBitmap.intersects(event.selectedDevices(), other.selectedDevices());
-        });
+        EventHistory history = control.getState().getEventHistory();
+        Function<String, RoaringBitmap> getSelectedDevices =
+                eventId -> history.findEvent(eventId).orElseThrow().selectedDevices();
+        return Stream.concat(
+                        history.indexUnsealedEvents().values().stream().map(RegionEvent::getEventId),
+                        history.getSealedEvents()
+                                .streamKeys(event.window.startMillis(), event.window.endMillis())
+                                .map(SealedEventKey::getEventId))
+                .anyMatch(otherId -> {
+                    PublishedVersion version = Iterables.getLast(store.getVersions(otherId), null);
+                    return version != null
+                            && version.getManifest().parameters().resolveMethodVersion() > methodVersion
+                            && event.window.overlapsWindow(version.getManifest().parameters())
+                            && RoaringBitmap.intersects(
+                                    getSelectedDevices.apply(event.eventId), getSelectedDevices.apply(otherId));
+                });
     }
 
     private @Nullable DueVersion checkLateData(RegionalManifest newest, long nowMillis) {
-        Check lastCheck = lastChecks.getOrDefault(newest.eventId(), new Check(0, 0));
-        long lastMillis = Math.max(lastCheck.timeMillis, newest.publishedAt().toEpochMilli());
+        Check lastCheck = lastChecks.getOrDefault(newest.eventId(), Check.NONE);
+        long lastMillis = getLastCheckMillis(newest.eventId());
         // A version that was requested early lacks readings, and must not postpone the regular first one by an hour.
         long provisionalMillis = newest.parameters()
                 .windowEnd()

@@ -10,6 +10,7 @@ import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.results.proto.TimeRange;
+import io.gridshed.server.store.RecordStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +29,7 @@ class ResultStoreTest {
 
     @BeforeEach
     void openStore() throws IOException {
-        store = new ResultStore(directory.resolve("store"));
+        store = new ResultStore(createStorage("store"));
     }
 
     @Test
@@ -67,17 +68,14 @@ class ResultStoreTest {
     @Test
     void reportsCorruptPartAsFatal() throws IOException {
         List<Throwable> fatalErrors = new ArrayList<>();
-        store = new ResultStore(directory.resolve("store"), fatalErrors::add);
+        store = new ResultStore(createStorage("store"), fatalErrors::add);
         // These parts are no Zstandard frames.
         commitVersion(1, "");
         PublishedVersion version = store.getVersions("E1").getFirst();
 
         assertThatThrownBy(version::readControlSums).hasMessageContaining("is corrupt");
 
-        assertThat(fatalErrors)
-                .singleElement()
-                .asString()
-                .contains(version.file().toString());
+        assertThat(fatalErrors).singleElement().asString().contains("attempt_id=1");
     }
 
     /** A power loss at any entry leaves a snapshot, or none, and the entries after it. */
@@ -88,14 +86,14 @@ class ResultStoreTest {
         commitVersion(2, createManifest(1).computeHash());
 
         for (int snapshotIndex = 0; snapshotIndex <= entries.size(); snapshotIndex++) {
-            ResultStore original = new ResultStore(directory.resolve("replica"));
+            ResultStore original = new ResultStore(createStorage("replica"));
             applyEntries(original, 0, snapshotIndex);
             var snapshot = original.captureSnapshot();
             applyEntries(original, snapshotIndex, entries.size());
             Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot-" + snapshotIndex));
             snapshot.writeTo(snapshotDirectory);
 
-            ResultStore restarted = new ResultStore(directory.resolve("replica"));
+            ResultStore restarted = new ResultStore(createStorage("replica"));
             applyEntries(restarted, 0, snapshotIndex / 2);
             restarted.restoreSnapshot(snapshotDirectory);
             assertThat(readContents(restarted)).isSubsetOf("1a1b", "2a2b");
@@ -161,8 +159,12 @@ class ResultStoreTest {
     private static List<String> readContents(ResultStore replica) throws IOException {
         List<String> contents = new ArrayList<>();
         for (PublishedVersion version : replica.getVersions("E1")) {
-            contents.add(Files.readString(version.file()));
+            contents.add(version.readPart(0).concat(version.readPart(1)).toStringUtf8());
         }
         return contents;
+    }
+
+    private RecordStorage createStorage(String name) {
+        return RecordStorage.createOnDisk(directory.resolve(name), _ -> {});
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.core.store.RecordStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -38,7 +39,7 @@ public final class DatabaseStorage implements RecordStorage {
         retainNewestStores(1);
         // A killed process has left its stores.
         for (Path child : MoreFiles.listFiles(Files.createDirectories(directory))) {
-            if (!stores.getLast().usesDirectory(child)) {
+            if (stores.stream().noneMatch(store -> store.usesDirectory(child))) {
                 DurableFiles.deleteTree(child);
             }
         }
@@ -60,8 +61,12 @@ public final class DatabaseStorage implements RecordStorage {
     }
 
     @Override
-    public synchronized void close() throws IOException {
-        retainNewestStores(0);
+    public synchronized void close() {
+        try {
+            retainNewestStores(0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private BufferedRecordStore addStore() {

@@ -16,16 +16,13 @@ final class MemoryRecordStorage implements RecordStorage {
 
     @Override
     public RecordStore restoreStore(Path snapshotDirectory) throws IOException {
-        var store = new MemoryRecordStore();
+
         Path workingDirectory = snapshotDirectory.resolveSibling(snapshotDirectory.getFileName() + "-records");
         try (RecordStorage source = RecordStorage.createOnDisk(workingDirectory, _ -> {})) {
-            source.restoreStore(snapshotDirectory)
-                    .readRange(new byte[] {0}, new byte[] {-1}, /* isDescending= */ false)
-                    .forEachRemaining(entry -> store.writeValue(entry.getKey(), entry.getValue()));
+            return MemoryRecordStore.copyOf(source.restoreStore(snapshotDirectory));
         } finally {
             DurableFiles.deleteTree(workingDirectory);
         }
-        return store;
     }
 
     @Override

@@ -2,13 +2,12 @@ package io.gridshed.server.store;
 
 import io.gridshed.core.store.RecordStore;
 import io.gridshed.replication.StateMachine;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** Gives one state machine its {@link RecordStore}, and adds that to its snapshots. The apply thread calls the methods. */
-public interface RecordStorage extends Closeable {
+public interface RecordStorage extends AutoCloseable {
     /** Holds every record in the heap, also those of a node's snapshot. For tests and states that are known to be small. */
     RecordStorage IN_MEMORY = new MemoryRecordStorage();
 
@@ -30,4 +29,7 @@ public interface RecordStorage extends Closeable {
 
     /** Captures the newest store. Write the result before the state's other files: changes stay in the heap until then. */
     StateMachine.Snapshot captureSnapshot();
+
+    @Override
+    void close();
 }

@@ -1,15 +1,17 @@
 package io.gridshed.simulator.deterministic;
 
 import com.google.common.collect.Lists;
-import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.proto.OutboxBatch;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.protocol.message.DesiredState;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.io.IOException;
@@ -59,8 +61,13 @@ record ConvergenceChecker(
                         .captureSnapshot()
                         .writeTo(nodeDirectory);
                 List<ByteString> contents = new ArrayList<>();
-                for (Path file : MoreFiles.listFiles(nodeDirectory)) {
-                    contents.add(ByteString.copyFrom(Files.readAllBytes(file)));
+                contents.add(ByteString.copyFrom(Files.readAllBytes(
+                        nodeDirectory.resolve(site.equals(ClusterConfig.CENTER) ? "center.pb" : "region-state.pb"))));
+                // Replicas divide the same records differently between buffer and database.
+                try (RecordStorage storage = SimulatedDatabase.createStorage(directory.resolve("restored"))) {
+                    MemoryRecordStore.copyOf(storage.restoreStore(nodeDirectory))
+                            .captureEntries()
+                            .forEach(entry -> contents.add(entry.toByteString()));
                 }
                 snapshots.add(contents);
             }

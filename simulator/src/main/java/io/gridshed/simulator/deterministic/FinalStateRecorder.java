@@ -51,7 +51,7 @@ record FinalStateRecorder(SimulationContext context, SimulatedCluster cluster, L
 
     void recordRounds(String region) {
         RegionStateMachine state = cluster.getCellState(region);
-        for (RegionEvent event : state.getEvents()) {
+        for (RegionEvent event : state.getEventHistory().listEvents(0, Long.MAX_VALUE)) {
             checkRevisions(region, event);
             for (EventRound round : event.rounds()) {
                 AssignmentChange change = round.change();

@@ -10,11 +10,13 @@ import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedArchive;
@@ -144,7 +146,8 @@ final class SiteRecovery extends RequestSource {
                     .thenRun(() -> program.process.scheduleTask(0, () -> {
                         var copy = new RegionStateMachine();
                         copy.restoreSnapshot(
-                                program.getState().captureSnapshot().iterator());
+                                program.getState().captureSnapshot().iterator(),
+                                MemoryRecordStore.copyOf(program.getState().getRecordStore()));
                         listener.accept(copy);
                     }));
         });
@@ -159,7 +162,7 @@ final class SiteRecovery extends RequestSource {
         var recorder = new FinalStateRecorder(context, cluster, homes);
         recorder.recordRounds(region);
         var state = new RegionStateMachine();
-        var control = new ControlStateMachine(state);
+        var control = new ControlStateMachine(state, createStorage());
         ReadingsStateMachine readings = createReadings(region);
         LogRestorer controlArchive = openArchive(region, LogKind.CONTROL);
         LogRestorer readingsArchive = openArchive(region, LogKind.READINGS);
@@ -186,16 +189,16 @@ final class SiteRecovery extends RequestSource {
     }
 
     private ReadingsStateMachine createReadings(String region) {
-        try {
-            var results = new ResultStore(getLog(region, LogKind.READINGS).writeSnapshot(_ -> {}));
-            return new ReadingsStateMachine(
-                    new ReadingGrid(SimulationParameters.READING_INTERVAL_SECONDS),
-                    new MemoryReadingStore(context.observer(), model.readings),
-                    results,
-                    results);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        var results = new ResultStore(createStorage());
+        return new ReadingsStateMachine(
+                new ReadingGrid(SimulationParameters.READING_INTERVAL_SECONDS),
+                new MemoryReadingStore(context.observer(), model.readings),
+                results,
+                results);
+    }
+
+    private RecordStorage createStorage() {
+        return SimulatedDatabase.createStorage(getLog(CENTER, LogKind.CENTER).writeSnapshot(_ -> {}));
     }
 
     /** Returns when the first entry that the archive lacks was committed. Nothing that was acknowledged earlier may be lost. */

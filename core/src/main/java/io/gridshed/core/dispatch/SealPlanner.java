@@ -1,0 +1,38 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses the finished events that no round or measurement reads any more. */
+public final class SealPlanner {
+    /** Bounds the time for which one entry occupies the apply thread, unless a single event exceeds it. */
+    private static final int MAX_ENTRY_DEVICE_COUNT = 100_000;
+
+    private static final int MAX_ENTRY_EVENT_COUNT = 100;
+
+    private SealPlanner() {}
+
+    public static List<String> selectEventIds(RegionState state, long nowMillis, DispatchSettings settings) {
+        // A lost cell may have granted leases of which this one has no periods.
+        if (state.getLogGaps().stream()
+                .anyMatch(gap -> gap.getEndMillis() == 0
+                        || Math.abs(nowMillis - gap.getEndMillis()) < ControlTiming.MAX_LEASE.toMillis())) {
+            return List.of();
+        }
+        List<String> eventIds = new ArrayList<>();
+        long deviceCount = 0;
+        for (RegionEvent event : state.getEvents()) {
+            if (event.isSealable() && !ReboundMeter.isRebounding(event, nowMillis, settings)) {
+                eventIds.add(event.getEventId());
+                deviceCount += event.selectedDevices().getCardinality();
+                if (eventIds.size() == MAX_ENTRY_EVENT_COUNT || deviceCount >= MAX_ENTRY_DEVICE_COUNT) {
+                    break;
+                }
+            }
+        }
+        return eventIds;
+    }
+}
