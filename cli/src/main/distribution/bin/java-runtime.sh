@@ -32,7 +32,7 @@ run_cli() {
   if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then
     export LC_ALL=C.UTF-8
   fi
-  if [[ ${1:-} == server ]]; then
+  if [[ ${1:-} == server || "${1:-} ${2:-}" == "connector run" ]]; then
     exec bash "$server_script" -- "$@"
   fi
   local command_options=

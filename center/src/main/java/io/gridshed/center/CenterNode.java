@@ -13,6 +13,7 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.service.CenterServices;
+import io.gridshed.center.service.ConnectorService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TopologyService;
 import io.gridshed.client.operator.ClusterHealth;
@@ -108,6 +109,7 @@ public final class CenterNode {
                         services.audit()::recordRequest)
                 .getRoutes());
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
+        routes.add(new ConnectorService(context, replica, links).createRoute());
         routes.addAll(new TopologyService(context, settings, replica).createRoutes());
         closer.register(TopologyFollower.startFollower(
                 context, () -> replica.readState(state -> state.getPolicies().getTopology()), logs)::close);

@@ -11,6 +11,7 @@ import io.gridshed.cli.cluster.ClusterCommand;
 import io.gridshed.cli.cluster.SecretCommand;
 import io.gridshed.cli.cluster.ServerCommand;
 import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.connector.ConnectorCommand;
 import io.gridshed.cli.device.DeviceCommand;
 import io.gridshed.cli.device.ExemptionCommand;
 import io.gridshed.cli.device.HomeCommand;
@@ -66,6 +67,7 @@ public final class Main {
             SimulateCommand.class,
             SimulateCapacityCommand.class,
             ServerCommand.class,
+            ConnectorCommand.class,
             CreateAotCacheCommand.class,
             FleetCommand.class,
             EventCommand.class,

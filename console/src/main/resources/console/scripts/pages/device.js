@@ -131,6 +131,9 @@ function renderEnrollment(device) {
     ["Substation", device.substation],
     ["Feeder", device.feeder],
     ["Program", device.program],
+    ["Connector", device.connector],
+    ["Vendor group", device.vendor_group],
+    ["Expiry and confirmation by", formatConstant(device.expiry_enforcer)],
     ["Comfort limit", limits.filter(Boolean).join(", ") || "The appliance's own"],
     [
       "Metering",

@@ -7,6 +7,7 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.gateway.mqtt.CoreBackend;
@@ -45,6 +46,7 @@ public final class Gateway implements AutoCloseable {
             ControlReplica control,
             DigestExchange digests,
             ReadingSink readingSink,
+            RegisterStore registers,
             StartupListener listener)
             throws IOException {
         NodeConfig node = context.node();
@@ -77,7 +79,8 @@ public final class Gateway implements AutoCloseable {
         return new Gateway(
                 mqttTransport,
                 udpTransport,
-                new ConnectorHub(core, deviceSecret, () -> context.config().nodes()));
+                new ConnectorHub(
+                        core, deviceSecret, registers, () -> context.config().nodes()));
     }
 
     public ConnectorHub getConnectorHub() {

@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Gateways of one region on real loopback sockets, with the control log and the reading store in memory. */
 final class LoopbackCell implements AutoCloseable {
@@ -61,7 +62,8 @@ final class LoopbackCell implements AutoCloseable {
                 DigestExchange.createExchange(context, control.getState().getRegistry());
         Gateway gateway;
         try (var listener = StartupListener.startListening(context.config(), context.node(), provider)) {
-            gateway = Gateway.startGateway(context, control, digests, readings, listener);
+            gateway = Gateway.startGateway(
+                    context, control, digests, readings, CompletableFuture::completedFuture, listener);
         } catch (IOException e) {
             context.close();
             throw e;

@@ -3,6 +3,7 @@ package io.gridshed.region;
 import com.google.common.io.Closer;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.region.control.CapacityQuoter;
@@ -29,7 +30,12 @@ public interface RegionAdapters {
 
     /** Starts serving devices, and returns what serves connectors. */
     ConnectorHub startGateway(
-            NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
+            NodeContext context,
+            RegionControl control,
+            DigestExchange digests,
+            ReadingSink readingSink,
+            RegisterStore registers,
+            Closer closer)
             throws IOException;
 
     /** Serves {@code services} to nodes, and {@code connectorHub} to connectors. */

@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.digest.DigestStreams;
@@ -69,6 +70,7 @@ public final class RegionNode {
         Map<String, ReplicatedLog> logs = new HashMap<>(Map.of(LogKind.CONTROL.getLogName(), control.getLog()));
         List<Route> routes = new ArrayList<>(RegionResults.createRoutes(context));
         ReadingSink readingSink;
+        RegisterStore registers;
         if (context.node().isVoter()) {
 
             ResultStore resultStore = ResultStore.openStore(context);
@@ -97,14 +99,22 @@ public final class RegionNode {
             logs.put(LogKind.READINGS.getLogName(), readings.getLog());
 
             readingSink = readings.getSink();
+            registers = readings.createRegisterStore();
         } else {
             var relay = new UploadRelay(context, control);
             closer.register(relay::close);
             readingSink = relay.getSink();
+            registers = relay.createRegisterStore();
         }
 
         services.addAll(control.createServices(adapters.startRounds(context, control, observations, closer)));
-        ConnectorHub connectorHub = adapters.startGateway(context, control, digests, readingSink, closer);
+        ConnectorHub connectorHub = adapters.startGateway(
+                context,
+                control,
+                digests,
+                readingSink,
+                registers.ignoreImpossibleBoundaries(context.config().readingIntervalS(), readingSink::getMaxEndMillis),
+                closer);
         services.add(new RegionConnectorService(connectorHub, new EquipmentReleases(state, observations, control)));
         adapters.startRpcServer(context, connectorHub, services, closer);
 

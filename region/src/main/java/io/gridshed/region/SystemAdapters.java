@@ -2,6 +2,7 @@ package io.gridshed.region;
 
 import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.gateway.Gateway;
 import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.link.ConnectorHub;
@@ -27,9 +28,14 @@ record SystemAdapters(StartupListener listener) implements RegionAdapters {
 
     @Override
     public ConnectorHub startGateway(
-            NodeContext context, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer)
+            NodeContext context,
+            RegionControl control,
+            DigestExchange digests,
+            ReadingSink readingSink,
+            RegisterStore registers,
+            Closer closer)
             throws IOException {
-        Gateway gateway = Gateway.startGateway(context, control, digests, readingSink, listener);
+        Gateway gateway = Gateway.startGateway(context, control, digests, readingSink, registers, listener);
         closer.register(gateway::close);
         return gateway.getConnectorHub();
     }

@@ -31,7 +31,7 @@ public record CenterServices(
                 new EventService(context::config, settings, replica, links),
                 new DeviceService(context::config, context.secrets().readDeviceSecret(), settings, replica),
                 new DeviceImporter(context, settings, replica, links),
-                new ExemptionService(settings, replica),
+                new ExemptionService(settings, replica, new ConnectorService(context, replica, links)),
                 new ExemptionImporter(context, settings, replica, links),
                 new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),

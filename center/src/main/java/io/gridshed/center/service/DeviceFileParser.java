@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.gridshed.center.service.DeviceRows.Change;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
@@ -66,6 +67,7 @@ final class DeviceFileParser {
     private final ComfortColumns comfort;
     private final EligibilityColumns eligibility;
     private final MeteringColumns metering;
+    private final ConnectorColumns connectors;
 
     /**
      * What the rows are checked against.
@@ -77,6 +79,7 @@ final class DeviceFileParser {
     record Registry(
             List<String> regions,
             Set<String> programs,
+            List<ConnectorConfig> connectors,
             DeviceDirectory directory,
             int initialDeviceCount,
             Predicate<DeviceRecord> isExempt) {}
@@ -118,16 +121,21 @@ final class DeviceFileParser {
         program = reader.getColumn("program");
         comfort = new ComfortColumns(reader);
         metering = new MeteringColumns(reader);
+        connectors = new ConnectorColumns(reader, registry.connectors());
         eligibility = new EligibilityColumns(reader);
     }
 
     /** Refuses a misnamed column, and returns the numbers of the record fields whose columns the file lacks. */
     List<Integer> checkHeader() {
         reader.checkSimilarNames();
-        return List.copyOf(Maps.filterKeys(
-                        FIELD_BY_OPTIONAL_COLUMN,
-                        name -> !reader.getColumn(name).isPresent())
-                .values());
+        return Stream.concat(
+                        Maps.filterKeys(
+                                FIELD_BY_OPTIONAL_COLUMN,
+                                name -> !reader.getColumn(name).isPresent())
+                                .values()
+                                .stream(),
+                        connectors.streamRetainedFields())
+                .toList();
     }
 
     /** Parses the reader's rows up to the first defect. */
@@ -250,6 +258,7 @@ final class DeviceFileParser {
                     .formatted(device.getComfortMaximumTenths() / 10.0, device.getComfortMinimumTenths() / 10.0));
         }
         metering.parseInto(device);
+        connectors.parseInto(device);
         device.setExactIdMask(device.getExactIdMask()
                 | (deviceIdRule.isExact(device.getDeviceId()) ? DeviceTable.EXACT_DEVICE_ID : 0)
                 | (homeIdRule.isExact(device.getHomeId()) ? DeviceTable.EXACT_HOME_ID : 0));

@@ -67,7 +67,13 @@ public final class DeviceImporter {
 
     /** Throws before the first report if the file is invalid, and has then changed nothing. */
     public void importDevices(FileUpload upload, OutputStream output) throws IOException {
-        var lifecycle = new ImportLifecycle(replica, settings.exemptionTimeout(), "import_devices", upload, output);
+        var lifecycle = new ImportLifecycle(
+                replica,
+                new ConnectorService(context, replica, links),
+                settings.exemptionTimeout(),
+                "import_devices",
+                upload,
+                output);
         if (lifecycle.answerReplay()) {
             return;
         }
@@ -92,6 +98,7 @@ public final class DeviceImporter {
                         reader,
                         regions,
                         programs,
+                        context.config().connectors(),
                         replica.readState(CenterState::getDirectory),
                         () -> ExemptionService.streamRecordsInForce(replica).map(RestrictionRecord::getRestriction));
             }

@@ -2,10 +2,13 @@ package io.gridshed.center.service;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.BootstrapNodes;
@@ -21,6 +24,7 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -35,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -180,6 +185,7 @@ public final class DeviceService {
         Map<String, String> bootstrapNodes = Maps.toMap(
                 getConfig.get().getRegionNames(),
                 region -> BootstrapNodes.createNodeList(getConfig.get(), region).toString());
+        Table<String, String, Function<String, NodeList>> relaySelectors = createRelaySelectors();
         var writer = new CsvWriter(output, List.of("device_id", "key", "bootstrap_nodes", "region"));
         for (int index : indexes) {
             String finalRegion = directory.getFinalRegion(index);
@@ -191,14 +197,35 @@ public final class DeviceService {
                     && (selectedRegion == null || selectedRegion.equals(finalRegion))) {
                 String deviceId = directory.getDeviceId(index);
                 byte[] key = deriver.deriveKey(deviceId, directory.getKeyGeneration(index));
+                Function<String, NodeList> selectRelays = relaySelectors.isEmpty()
+                        ? null
+                        : relaySelectors.get(directory.getRecord(index).getConnector(), region);
                 writer.addText(deviceId)
                         .addText(HexFormat.of().formatHex(key))
-                        .addText(nodes)
+                        .addText(
+                                selectRelays == null
+                                        ? nodes
+                                        : selectRelays.apply(deviceId).toString())
                         .addText(region)
                         .endRow();
             }
         }
         writer.close();
+    }
+
+    /** Returns, by MQTT connector and region, what selects the processes that a device dials in place of the nodes. */
+    private Table<String, String, Function<String, NodeList>> createRelaySelectors() {
+        Table<String, String, Function<String, NodeList>> selectors = HashBasedTable.create();
+        for (ConnectorConfig connector : getConfig.get().connectors()) {
+            if (connector.kind().equals(ConnectorConfig.MQTT_KIND)) {
+                connector
+                        .processes()
+                        .forEach(process -> selectors
+                                .row(connector.name())
+                                .computeIfAbsent(process.region(), connector::createNodeListSelector));
+            }
+        }
+        return selectors;
     }
 
     private OperationResponse releaseDevices(

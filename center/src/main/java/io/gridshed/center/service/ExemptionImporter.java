@@ -58,11 +58,13 @@ public final class ExemptionImporter {
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RegionLinks links;
+    private final ConnectorService connectors;
     private final RequestRunner runner;
     private final Semaphore importPermit = new Semaphore(1);
 
     ExemptionImporter(NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         this.links = links;
+        connectors = new ConnectorService(context, replica, links);
 
         listZones = () -> context.config().regions().stream()
                 .map(RegionConfig::timeZone)
@@ -75,7 +77,8 @@ public final class ExemptionImporter {
 
     /** Writes reports to {@code output}. Throws before the first if the file is invalid, and has then changed nothing. */
     public void importExemptions(FileUpload upload, OutputStream output) throws IOException {
-        var lifecycle = new ImportLifecycle(replica, settings.exemptionTimeout(), "import_exemptions", upload, output);
+        var lifecycle = new ImportLifecycle(
+                replica, connectors, settings.exemptionTimeout(), "import_exemptions", upload, output);
         if (lifecycle.answerReplay()) {
             return;
         }

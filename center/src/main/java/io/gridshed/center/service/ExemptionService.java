@@ -23,13 +23,15 @@ import java.util.stream.Stream;
 public final class ExemptionService {
     private final CenterSettings settings;
     private final CenterReplica replica;
+    private final ConnectorService connectors;
     private final RequestRunner runner;
     private final RequestRunner optOutRunner;
     private final ExemptionAdmission admission = new ExemptionAdmission(
             ConnectionBudget::readOpenFileLimit,
             BodyBudget.computeBudgetBytes(Runtime.getRuntime().maxMemory()));
 
-    public ExemptionService(CenterSettings settings, CenterReplica replica) {
+    public ExemptionService(CenterSettings settings, CenterReplica replica, ConnectorService connectors) {
+        this.connectors = connectors;
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);
@@ -49,7 +51,7 @@ public final class ExemptionService {
                         .addAllDeviceIds(directory.listDeviceSpellings(request.deviceIds()))
                         .build();
         RequestRunner committer = request.kind() == ExemptionKind.OPT_OUT ? optOutRunner : runner;
-        return admission.runRequest(
+        OperationResponse response = admission.runRequest(
                 request.kind(),
                 request.estimateJsonBytes(),
                 settings.exemptionTimeout(),
@@ -60,6 +62,7 @@ public final class ExemptionService {
                                 request,
                                 operation -> operation.setAddRestriction(restriction)),
                         deliveryTimeout));
+        return connectors.checkEquipmentReleases(response, restriction);
     }
 
     public OperationResponse removeExemption(Caller caller, String exemptionId) {

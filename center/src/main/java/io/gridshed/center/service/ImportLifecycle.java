@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Comparators;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.UploadReport;
 import io.gridshed.core.center.CenterState;
@@ -24,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * report. Between the two a repetition continues the import, and after them it only returns that report.
  */
 record ImportLifecycle(
-        CenterReplica replica, Duration stallTimeout, String action, FileUpload upload, OutputStream output) {
+        CenterReplica replica,
+        ConnectorService connectors,
+        Duration stallTimeout,
+        String action,
+        FileUpload upload,
+        OutputStream output) {
     static final String DRY_RUN_DETAIL = "The file is valid. Nothing was changed.";
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
@@ -78,10 +84,9 @@ record ImportLifecycle(
             List<String> regions = putDeliveryState(report, completion);
             UploadReport.writeLine(report.put("detail", "Waiting for regions=" + regions), output);
         }
-        boolean isPending = !putDeliveryState(report, completion).isEmpty();
-        String text = conflict != null
-                ? conflict
-                : isPending ? "Committed at the center. Delivery to the pending regions continues." : detail;
+        String pendingDetail = putPendingRegions(report, completion);
+        boolean isPending = pendingDetail != null;
+        String text = conflict != null ? conflict : isPending ? pendingDetail : detail;
         report.putPOJO(
                 "outcome", conflict != null ? Outcome.UNKNOWN : isPending ? Outcome.PENDING : Outcome.ACKNOWLEDGED);
         UploadReport.writeLine(text == null ? report.without("detail") : report.put("detail", text), output);
@@ -89,6 +94,17 @@ record ImportLifecycle(
 
     static String describeIncompleteImport(@Nullable String cause) {
         return "The import is incomplete (" + cause + "). Import the same file again.";
+    }
+
+    /** Returns why the import is pending, or null if it is in effect. */
+    private @Nullable String putPendingRegions(ObjectNode report, Decision completion) {
+        if (!putDeliveryState(report, completion).isEmpty()) {
+            return "Committed at the center. Delivery to the pending regions continues.";
+        }
+        List<String> regions =
+                connectors.findUnreleasedRegions(completion.getRegistryRegionsList(), /* restrictionId= */ "");
+        report.putPOJO("pending_regions", regions);
+        return regions.isEmpty() ? null : OperationResponse.describeUnreleasedEquipment(regions);
     }
 
     private List<String> putDeliveryState(ObjectNode report, Decision completion) {

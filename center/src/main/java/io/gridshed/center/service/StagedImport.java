@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.io.ByteStreams;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.ParallelCsvParser;
 import io.gridshed.client.format.InvalidInputException;
@@ -82,6 +83,7 @@ final class StagedImport implements Closeable {
             CsvReader reader,
             List<String> regions,
             Set<String> programs,
+            List<ConnectorConfig> connectors,
             DeviceDirectory directory,
             Supplier<Stream<Restriction>> restrictions)
             throws IOException {
@@ -89,6 +91,7 @@ final class StagedImport implements Closeable {
         var registry = new DeviceFileParser.Registry(
                 regions,
                 programs,
+                connectors,
                 directory,
                 directory.getDeviceCount(),
                 device -> isExempt.get().test(device));

@@ -4,6 +4,7 @@ import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.Topology;
 import io.gridshed.client.format.InvalidInputException;
@@ -56,7 +57,8 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
         ClusterConfig config = context.config();
         return record.getVersion() > 0
                 ? LoggedTopology.parseRecord(record)
-                : new LoggedTopology(new Topology(0, config.regions(), config.nodes()), List.of(), List.of());
+                : new LoggedTopology(
+                        new Topology(0, config.regions(), config.nodes(), config.connectors()), List.of(), List.of());
     }
 
     private static void checkChange(ClusterConfig current, Topology topology) {
@@ -69,6 +71,14 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
         Checks.checkInput(
                 next.getRegionNames().containsAll(current.getRegionNames()),
                 "regions must include " + current.getRegionNames() + ", because a region cannot be removed");
+        for (ConnectorConfig connector : current.connectors()) {
+            Checks.checkInput(
+                    next.connectors().stream()
+                            .noneMatch(changed -> changed.name().equals(connector.name())
+                                    && !changed.kind().equals(connector.kind())),
+                    "connector=" + connector.name()
+                            + " cannot change its kind. Add another, and import its devices again.");
+        }
         for (NodeConfig node : current.nodes()) {
             NodeConfig changed = next.findNode(node.id()).orElse(node);
             Checks.checkInput(

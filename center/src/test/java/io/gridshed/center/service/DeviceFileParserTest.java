@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.KnownColumns;
 import io.gridshed.client.format.InvalidInputException;
@@ -325,6 +326,9 @@ class DeviceFileParserTest {
                     reader,
                     List.of("north"),
                     Set.of("summer"),
+                    List.of(
+                            new ConnectorConfig("chargers", "ocpp", null, null),
+                            new ConnectorConfig("acme", "vendor_cloud", null, null)),
                     new CenterState(new ResultVersionChains()).getDirectory(),
                     Stream::empty);
             List<DeviceRecord> devices = new ArrayList<>();

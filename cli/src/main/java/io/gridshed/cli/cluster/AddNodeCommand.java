@@ -64,7 +64,7 @@ final class AddNodeCommand extends TopologyChangeCommand {
     private @Nullable String replacedNodeId;
 
     @Override
-    int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
+    protected int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
         config.checkSite(site);
         Checks.checkInput(
                 !Files.exists(directory.getSecrets().getNodeCertificateFile(nodeId)),

@@ -60,7 +60,7 @@ public final class AddRegionCommand extends TopologyChangeCommand {
     private @Nullable Integer basePort;
 
     @Override
-    int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
+    protected int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
         Checks.checkInput(!config.getRegionNames().contains(name), "region=" + name + " exists");
         ClusterConfig newConfig;
         try {
@@ -126,6 +126,7 @@ public final class AddRegionCommand extends TopologyChangeCommand {
         return config.withTopology(new Topology(
                 config.topologyVersion(),
                 Stream.concat(config.regions().stream(), Stream.of(region)).toList(),
-                nodes));
+                nodes,
+                config.connectors()));
     }
 }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(name = "apply", description = "Give every running node the regions and nodes of cluster.yaml.")
 final class ApplyCommand extends TopologyChangeCommand {
     @Override
-    int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
+    protected int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException {
         OperationResponse response = TopologyPublisher.publishTopology(directory, config);
         printOutcome(response, "");
         return ChangeCommand.getExitStatus(response.outcome());

@@ -9,6 +9,7 @@ import io.gridshed.client.config.ArchiveSettings;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.server.archive.ArchiveLocations;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -30,7 +32,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "bundle",
-        description = "Write a directory per node with the configuration and only the secrets that it needs.")
+        description =
+                "Write a directory per node and connector process, with the configuration and only the secrets that it needs.")
 final class BundleCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
@@ -75,6 +78,27 @@ final class BundleCommand implements Callable<Integer> {
                 Checks.checkInput(
                         processes.findProcess(node.id()).isEmpty(), "node=" + node.id() + " is running on " + logs);
             }
+        }
+        Map<ConnectorProcessConfig, String> connectorNames = selection.selectConnectorProcesses(config);
+        for (ConnectorProcessConfig process : connectorNames.keySet()) {
+            Path bundle = outputDirectory.resolve(process.id());
+            Checks.checkInput(!Files.exists(bundle), bundle + " already exists");
+        }
+        for (var entry : connectorNames.entrySet()) {
+            String id = entry.getKey().id();
+            ClusterSecrets secrets = directory.getSecrets();
+            writeBundle(
+                    directory,
+                    id,
+                    List.of(
+                            secrets.getAuthorityCertificateFile(),
+                            secrets.getConnectorCertificateFile(id),
+                            secrets.getConnectorKeyFile(id),
+                            secrets.getConnectorSecretFile(entry.getValue())));
+            command.commandLine()
+                    .getOut()
+                    .println(outputDirectory.resolve(id) + " is for host "
+                            + entry.getKey().publicHost());
         }
         for (NodeConfig node : nodes) {
             writeBundle(directory, node.id(), listSecretFiles(directory.getSecrets(), config, node));
@@ -122,7 +146,7 @@ final class BundleCommand implements Callable<Integer> {
         } else {
             Files.copy(directory.configFile(), bundle.configFile());
         }
-        if (movesLogs) {
+        if (movesLogs && config.getNodeIds().contains(nodeId)) {
             // Moved, not copied: a second copy, installed later, would roll the node back.
             MoreFiles.createParentDirectories(bundle.getNodeDirectory(nodeId));
             Files.move(

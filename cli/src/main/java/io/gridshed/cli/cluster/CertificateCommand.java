@@ -6,11 +6,13 @@ import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +32,15 @@ public final class CertificateCommand {
         for (NodeConfig node : nodes) {
             SecretGenerator.issueNodeCertificate(directory.getSecrets(), node, SystemTimeSource.INSTANCE.getInstant());
         }
-        return printResult("Issued " + nodes.size() + " certificates.");
+        Map<ConnectorProcessConfig, String> processes = selection.selectConnectorProcesses(directory.readConfig());
+        for (var process : processes.entrySet()) {
+            SecretGenerator.issueConnectorCertificate(
+                    directory.getSecrets(),
+                    process.getValue(),
+                    process.getKey(),
+                    SystemTimeSource.INSTANCE.getInstant());
+        }
+        return printResult("Issued " + (nodes.size() + processes.size()) + " certificates.");
     }
 
     @Command(name = "add-authority", description = "Create a new authority, and trust both it and the present one.")

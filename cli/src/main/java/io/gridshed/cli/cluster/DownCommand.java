@@ -5,9 +5,11 @@ import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -29,8 +31,10 @@ final class DownCommand implements Callable<Integer> {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         ClusterConfig config = directory.readConfig();
         var processes = new NodeProcesses(directory, config.nodes().size());
-        List<String> runningNodeIds = selection.selectNodes(config).stream()
-                .map(NodeConfig::id)
+        List<String> runningNodeIds = Stream.concat(
+                        selection.selectNodes(config).stream().map(NodeConfig::id),
+                        selection.selectConnectorProcesses(config).keySet().stream()
+                                .map(ConnectorProcessConfig::id))
                 .filter(id -> processes.findProcess(id).isPresent())
                 .toList();
         processes.stopNodes(runningNodeIds);

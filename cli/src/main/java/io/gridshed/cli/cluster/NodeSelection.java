@@ -1,14 +1,19 @@
 package io.gridshed.cli.cluster;
 
+import com.google.common.collect.Maps;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The options that choose some of a cluster's nodes, as a picocli mixin. */
 final class NodeSelection {
-    @Option(names = "--node", paramLabel = "ID", split = ",", description = "Only these nodes.")
+    @Option(names = "--node", paramLabel = "ID", split = ",", description = "Only these nodes or connector processes.")
     private List<String> nodeIds = new ArrayList<>();
 
     @Option(names = "--site", paramLabel = "SITE", split = ",", description = "Only the nodes of these sites.")
@@ -16,12 +21,25 @@ final class NodeSelection {
 
     /** Returns the nodes that either option names, or all nodes if neither is given. */
     List<NodeConfig> selectNodes(ClusterConfig config) {
-        nodeIds.forEach(config::getNode);
+        nodeIds.stream()
+                .filter(id ->
+                        !ConnectorConfig.listProcessIds(config.connectors()).contains(id))
+                .forEach(config::getNode);
         sites.forEach(config::checkSite);
         return config.nodes().stream()
-                .filter(node -> (nodeIds.isEmpty() && sites.isEmpty())
-                        || nodeIds.contains(node.id())
-                        || sites.contains(node.site()))
+                .filter(node -> isSelected(node.id(), node.site()))
                 .toList();
+    }
+
+    /** Returns the selected connector processes, each with the name of its connector. */
+    Map<ConnectorProcessConfig, String> selectConnectorProcesses(ClusterConfig config) {
+        Map<ConnectorProcessConfig, String> names = new LinkedHashMap<>();
+        config.connectors()
+                .forEach(connector -> connector.processes().forEach(process -> names.put(process, connector.name())));
+        return Maps.filterKeys(names, process -> isSelected(process.id(), process.region()));
+    }
+
+    private boolean isSelected(String id, String site) {
+        return (nodeIds.isEmpty() && sites.isEmpty()) || nodeIds.contains(id) || sites.contains(site);
     }
 }

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** A command that changes the topology from the administration directory. */
-abstract class TopologyChangeCommand implements Callable<Integer> {
+public abstract class TopologyChangeCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
@@ -23,7 +23,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the API's JSON instead of text.")
     private boolean isJson;
 
-    abstract int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException;
+    protected abstract int changeTopology(ClusterDirectory directory, ClusterConfig config) throws IOException;
 
     @Override
     public final Integer call() throws IOException {
@@ -31,7 +31,7 @@ abstract class TopologyChangeCommand implements Callable<Integer> {
         return changeTopology(directory, directory.readConfig());
     }
 
-    final void printOutcome(OperationResponse response, String nextStep) {
+    protected final void printOutcome(OperationResponse response, String nextStep) {
         command.commandLine()
                 .getOut()
                 .println(

@@ -25,7 +25,8 @@ public final class TopologyPublisher {
      */
     public static OperationResponse publishTopology(ClusterDirectory directory, ClusterConfig config)
             throws IOException {
-        var topology = new Topology(config.topologyVersion() + 1, config.regions(), config.nodes());
+        var topology =
+                new Topology(config.topologyVersion() + 1, config.regions(), config.nodes(), config.connectors());
         OperationResponse response;
         try (var client =
                 OperatorClient.connectToSite(directory, config.getVoters(ClusterConfig.CENTER), RETRY_TIMEOUT)) {

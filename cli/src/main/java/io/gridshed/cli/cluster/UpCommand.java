@@ -46,10 +46,10 @@ final class UpCommand implements Callable<Integer> {
         }
         ClusterConfig config = directory.readConfig();
         var processes = new NodeProcesses(directory, config.nodes().size());
-        List<String> stoppedNodeIds = config.getNodeIds().stream()
+        List<String> stoppedNodeIds = NodeProcesses.listProcessIds(config).stream()
                 .filter(id -> processes.findProcess(id).isEmpty())
                 .toList();
-        progress.println("Starting " + stoppedNodeIds.size() + " nodes");
+        progress.println("Starting " + stoppedNodeIds.size() + " processes");
         try (var monitor = new ClusterMonitor(directory, config)) {
             for (String nodeId : stoppedNodeIds) {
                 processes.startNode(nodeId, /* isSupervised= */ false, List.of());

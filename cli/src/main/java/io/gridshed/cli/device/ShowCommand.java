@@ -45,6 +45,9 @@ final class ShowCommand extends OperatorCommand {
                 .addField("Substation", device.substation())
                 .addField("Feeder", device.feeder())
                 .addField("Program", device.program())
+                .addField("Connector", device.connector())
+                .addField("Vendor group", device.vendorGroup())
+                .addField("Expiry and confirmation by", device.expiryEnforcer())
                 .addField("Comfort minimum", device.comfortMin())
                 .addField("Comfort maximum", device.comfortMax())
                 .addField("Key generation", device.keyGeneration());

@@ -3,6 +3,8 @@ package io.gridshed.cli.process;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.NodeInfo;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -36,12 +39,14 @@ public final class ClusterMonitor implements AutoCloseable {
     private static final int LOG_TAIL_BYTES = 2000;
 
     private final ClusterConfig config;
+    private final ClusterDirectory directory;
     private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
 
     private final Map<String, String> failureByNodeId = new ConcurrentHashMap<>();
 
     public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
         this.config = config;
+        this.directory = directory;
         for (NodeConfig node : config.nodes()) {
             clients.put(node.id(), OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO));
         }
@@ -73,26 +78,35 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     /**
-     * Waits until every node is ready.
+     * Waits until every node and connector process is ready.
      *
      * @throws IOException if a node's process has ended, or after a timeout; the message names its log file
      */
     public void waitUntilReady(NodeProcesses processes, Consumer<String> progressListener) throws IOException {
         for (NodeConfig node : config.nodes()) {
-            Polling.waitUntil(START_TIMEOUT, () -> findStoppedNode(processes).isPresent() || isReady(node.id()));
-            Optional<String> stoppedNodeId = findStoppedNode(processes);
-            if (stoppedNodeId.isPresent()) {
-                Path logFile = processes.getLogFile(stoppedNodeId.get());
-                throw new IOException("Node %s stopped while starting. See %s, which ends with:%n%s"
-                        .formatted(stoppedNodeId.get(), logFile, readLogTail(logFile)));
-            }
-            if (!Polling.waitUntil(Duration.ofSeconds(30), () -> isReady(node.id()))) {
-                throw new IOException("Node %s is not ready after %d s. See %s"
-                        .formatted(node.id(), START_TIMEOUT.toSeconds(), processes.getLogFile(node.id())));
-            }
+            waitForProcess(processes, node.id(), () -> isReady(node.id()));
             if (node.equals(config.getSiteNodes(node.site()).getLast())) {
                 progressListener.accept(node.site() + " is ready");
             }
+        }
+        var connectors = new ConnectorMonitor(directory);
+        for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
+            waitForProcess(processes, process.id(), () -> connectors.isReady(process));
+            progressListener.accept(process.id() + " is ready");
+        }
+    }
+
+    private void waitForProcess(NodeProcesses processes, String id, BooleanSupplier isReady) throws IOException {
+        Polling.waitUntil(START_TIMEOUT, () -> findStoppedNode(processes).isPresent() || isReady.getAsBoolean());
+        Optional<String> stoppedNodeId = findStoppedNode(processes);
+        if (stoppedNodeId.isPresent()) {
+            Path logFile = processes.getLogFile(stoppedNodeId.get());
+            throw new IOException("Node %s stopped while starting. See %s, which ends with:%n%s"
+                    .formatted(stoppedNodeId.get(), logFile, readLogTail(logFile)));
+        }
+        if (!Polling.waitUntil(Duration.ofSeconds(30), isReady)) {
+            throw new IOException("Node %s is not ready after %d s. See %s"
+                    .formatted(id, START_TIMEOUT.toSeconds(), processes.getLogFile(id)));
         }
     }
 
@@ -113,7 +127,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     private Optional<String> findStoppedNode(NodeProcesses processes) {
-        return clients.keySet().stream()
+        return NodeProcesses.listProcessIds(config).stream()
                 .filter(id -> processes.findProcess(id).isEmpty())
                 .findFirst();
     }

@@ -1,7 +1,10 @@
 package io.gridshed.cli.process;
 
 import com.google.common.io.Resources;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.simulator.runner.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Starts, finds and stops the server processes of a cluster on this machine. A file under {@code run/} names each
@@ -38,7 +42,7 @@ public final class NodeProcesses {
     }
 
     /**
-     * Starts a node as {@code gridshed server} does, with this process's JDK and class path.
+     * Starts a node as {@code gridshed server} does, or a connector process, with this process's JDK and class path.
      *
      * @param isSupervised whether the node exits when this process does, however it ends
      */
@@ -50,8 +54,11 @@ public final class NodeProcesses {
         command.addAll(MachineShare.createForThisMachine(nodeCount)
                 .getJavaOptions(extractResource(nodeId, "compiler-directives.json")));
         command.addAll(extraJavaOptions);
-        command.addAll(
-                List.of("--", "server", "--config", directory.configFile().toString(), "--node", nodeId));
+        command.add("--");
+        command.addAll(listArguments(
+                nodeId,
+                ConnectorConfig.listProcessIds(directory.readConfig().connectors())
+                        .contains(nodeId)));
         if (isSupervised) {
             command.add(SUPERVISED_OPTION);
         }
@@ -78,10 +85,13 @@ public final class NodeProcesses {
         if (!Files.exists(file)) {
             return Optional.empty();
         }
-        String expectedArguments = "--config " + directory.configFile() + " --node " + nodeId + " ";
+        List<String> expectedArguments = Stream.of(false, true)
+                .map(isConnector -> String.join(" ", listArguments(nodeId, isConnector)) + " ")
+                .toList();
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(file).strip()))
-                    .filter(process -> (process.info().commandLine().orElse("") + " ").contains(expectedArguments));
+                    .filter(process -> expectedArguments.stream()
+                            .anyMatch((process.info().commandLine().orElse("") + " ")::contains));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -108,6 +118,22 @@ public final class NodeProcesses {
 
     public Path getLogFile(String nodeId) {
         return directory.resolvePath("logs").resolve(nodeId + ".log");
+    }
+
+    /** Returns the identifiers of the nodes, and then of the connector processes that this class can start. */
+    public static List<String> listProcessIds(ClusterConfig config) {
+        return Stream.concat(
+                        config.getNodeIds().stream(),
+                        ConnectorConfig.listRunnableProcesses(config.connectors()).stream()
+                                .map(ConnectorProcessConfig::id))
+                .toList();
+    }
+
+    private List<String> listArguments(String id, boolean isConnector) {
+        String configFile = directory.configFile().toString();
+        return isConnector
+                ? List.of("connector", "run", "--config", configFile, id)
+                : List.of("server", "--config", configFile, "--node", id);
     }
 
     private List<ProcessHandle> findProcesses(Collection<String> nodeIds) {

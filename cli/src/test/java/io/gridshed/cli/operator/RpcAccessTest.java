@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.ClassPath;
 import com.google.protobuf.Empty;
+import io.gridshed.cli.cluster.TopologyPublisher;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.ConnectorProcessConfig;
@@ -89,8 +90,11 @@ class RpcAccessTest {
         for (String processId : List.of("unlisted-1", "chargers-1")) {
             var process = new ConnectorProcessConfig(processId, "north", "127.0.0.1", "127.0.0.1", 1);
             SecretGenerator.issueConnectorCertificate(secrets, "chargers", process, Instant.now());
-            cluster.directory.writeConfig(cluster.config.withConnectors(
-                    List.of(new ConnectorConfig("chargers", "ocpp", null, List.of(process)))));
+            TopologyPublisher.publishTopology(
+                    cluster.directory,
+                    cluster.directory
+                            .readConfig()
+                            .withConnectors(List.of(new ConnectorConfig("chargers", "ocpp", null, List.of(process)))));
             CREDENTIALS.put(
                     processId,
                     RpcChannels.readCredentials(

@@ -182,13 +182,13 @@ public record ClusterConfig(
                 topology.regions(),
                 topology.nodes(),
                 settings,
-                connectors,
+                topology.connectors(),
                 topology.version());
     }
 
     @JsonIgnore
     public Topology getTopology() {
-        return new Topology(topologyVersion, regions, nodes);
+        return new Topology(topologyVersion, regions, nodes, connectors);
     }
 
     /** Returns a copy in which each site's nodes are assigned to {@code zones} in turn, or this if that is empty. */

@@ -27,6 +27,9 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
     public static final String OCPP_KIND = "ocpp";
     public static final String VENDOR_CLOUD_KIND = "vendor_cloud";
 
+    /** A program of the utility's own, which uses the link directly. */
+    public static final String EXTERNAL_KIND = "external";
+
     private static final int MAX_LISTED_PROCESS_COUNT = 8;
 
     public ConnectorConfig {
@@ -101,5 +104,13 @@ public record ConnectorConfig(String name, String kind, JsonNode settings, List<
                 .toList();
         return deviceId ->
                 lists.get(Hashing.consistentHash(Hashing.murmur3_128().hashUnencodedChars(deviceId), lists.size()));
+    }
+
+    /** Returns the processes that {@code connector run} can start. */
+    public static List<ConnectorProcessConfig> listRunnableProcesses(List<ConnectorConfig> connectors) {
+        return connectors.stream()
+                .filter(connector -> !connector.kind.equals(EXTERNAL_KIND))
+                .flatMap(connector -> connector.processes.stream())
+                .toList();
     }
 }

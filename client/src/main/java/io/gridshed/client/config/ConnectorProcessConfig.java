@@ -3,6 +3,7 @@ package io.gridshed.client.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.net.HostAndPort;
 import io.gridshed.protocol.message.NodeAddress;
 
 /**
@@ -36,5 +37,10 @@ public record ConnectorProcessConfig(String id, String region, String bindHost, 
     /** Returns the process as an entry of a device's node list, in which only the MQTT port is served. */
     public NodeAddress toNodeAddress() {
         return new NodeAddress(publicHost, basePort, basePort, basePort);
+    }
+
+    /** Returns where equipment dials the process. */
+    public String formatAddress() {
+        return HostAndPort.fromParts(publicHost, basePort).toString();
     }
 }

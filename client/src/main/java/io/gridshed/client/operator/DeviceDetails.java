@@ -2,6 +2,7 @@ package io.gridshed.client.operator;
 
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param region the region that owns the device, or that owned it last
  * @param destinationRegion where the device is moving, or has moved
  * @param meterMinKw with {@code meterMaxKw}, the range of plausible power: as enrolled, or else the default
+ * @param expiryEnforcer who ends a curtailment at its expiry, and whose confirmation the cell gets
  * @param comfortMin degrees Celsius, or percent for a battery or EV charger; absent for the appliance's own limit
  * @param live absent if the region is unreachable or has not received the device yet
  */
@@ -32,6 +34,9 @@ public record DeviceDetails(
         @Nullable String substation,
         @Nullable String feeder,
         @Nullable String program,
+        @Nullable String connector,
+        @Nullable String vendorGroup,
+        ExpiryEnforcer expiryEnforcer,
         @Nullable Double comfortMin,
         @Nullable Double comfortMax,
         int keyGeneration,
@@ -54,6 +59,9 @@ public record DeviceDetails(
                 substation,
                 feeder,
                 program,
+                connector,
+                vendorGroup,
+                expiryEnforcer,
                 comfortMin,
                 comfortMax,
                 keyGeneration,

@@ -8,6 +8,7 @@ import io.gridshed.client.http.StatusCodeProvider;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,31 @@ public record OperationResponse(
                 refusedRegions,
                 state,
                 effectiveAt);
+    }
+
+    /** Returns this response with {@code regions} pending, because their equipment has yet to confirm a release. */
+    public OperationResponse withUnreleasedEquipment(List<String> regions) {
+        if (regions.isEmpty()) {
+            return this;
+        }
+        return new OperationResponse(
+                Outcome.PENDING,
+                requestId,
+                describeUnreleasedEquipment(regions) + (detail == null ? "" : " " + detail),
+                event,
+                exemptionId,
+                effectiveRegions.stream()
+                        .filter(region -> !regions.contains(region))
+                        .toList(),
+                Stream.concat(pendingRegions.stream(), regions.stream())
+                        .sorted()
+                        .toList(),
+                refusedRegions);
+    }
+
+    public static String describeUnreleasedEquipment(List<String> regions) {
+        return "Committed in regions=" + regions
+                + ", but a charger or a vendor has yet to confirm a release, and its lease has not expired. Repeat the request to check.";
     }
 
     public OperationResponse withEffectiveAt(Instant time) {

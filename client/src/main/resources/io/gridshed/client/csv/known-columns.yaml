@@ -16,6 +16,8 @@ meanings:
   refresh_s: {}
   meter_min_kw: {similar_words: [meter min, export limit]}
   meter_max_kw: {similar_words: [meter max, import limit]}
+  connector: {}
+  vendor_group: {}
   exempt:
     is_flag: true
     names: [medical, medical baseline, medical need, medical exemption, medical equipment, mbl, life support,

@@ -2,6 +2,7 @@ package io.gridshed.core.readings;
 
 import io.gridshed.core.readings.proto.BoundaryRegister;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Keeps each device's register of the latest boundary, from which any connector continues its readings. Thread-safe. */
 @FunctionalInterface
@@ -16,5 +17,13 @@ public interface RegisterStore {
     default CompletableFuture<BoundaryRegister> loadRegister(int deviceIndex) {
         return storeRegister(
                 BoundaryRegister.newBuilder().setDeviceIndex(deviceIndex).build());
+    }
+
+    /** Returns a store that only loads if a boundary is off the grid or in the future, where it would block all later ones. */
+    default RegisterStore ignoreImpossibleBoundaries(int intervalSeconds, LongSupplier getMaxBoundaryMillis) {
+        return register -> register.getBoundaryMillis() % (1000L * intervalSeconds) == 0
+                        && register.getBoundaryMillis() <= getMaxBoundaryMillis.getAsLong()
+                ? storeRegister(register)
+                : loadRegister(register.getDeviceIndex());
     }
 }

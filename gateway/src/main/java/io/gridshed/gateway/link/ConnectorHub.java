@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.gateway.link.proto.CellNode;
 import io.gridshed.gateway.link.proto.NodeBatch;
 import io.gridshed.gateway.shard.BarrierScheduler;
@@ -51,12 +52,13 @@ public final class ConnectorHub implements Worker {
     private long nextHeartbeatMillis;
 
     /** @param getNodes returns the present nodes of all sites */
-    public ConnectorHub(GatewayCore core, byte[] deviceSecret, Supplier<List<NodeConfig>> getNodes) {
+    public ConnectorHub(
+            GatewayCore core, byte[] deviceSecret, RegisterStore registers, Supplier<List<NodeConfig>> getNodes) {
         control = core.getControl();
         barriers = core.getBarriers();
         clock = core.getClock();
         counters = core.getCounters();
-        requests = new RequestHandler(core, deviceSecret);
+        requests = new RequestHandler(core, deviceSecret, registers);
         this.getNodes = getNodes;
     }
 

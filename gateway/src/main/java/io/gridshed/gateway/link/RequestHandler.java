@@ -1,11 +1,14 @@
 package io.gridshed.gateway.link;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.RegisterStore;
+import io.gridshed.core.readings.proto.BoundaryRegister;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkFailure;
 import io.gridshed.gateway.link.proto.LinkProfile;
+import io.gridshed.gateway.link.proto.LinkRegister;
 import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -34,16 +37,18 @@ final class RequestHandler {
     private final GatewayCounters counters;
     private final DeviceAuthenticator authenticator;
     private final ShardRequests shardRequests;
+    private final RegisterStore registers;
 
     private final Queue<DeferredRequest> deferredRequests = new MpscChunkedArrayQueue<>(1024, MAX_DEFERRED_COUNT);
 
-    RequestHandler(GatewayCore core, byte[] deviceSecret) {
+    RequestHandler(GatewayCore core, byte[] deviceSecret, RegisterStore registers) {
         state = core.getControl().getState();
         registry = core.getRegistry();
         barriers = core.getBarriers();
         counters = core.getCounters();
         authenticator = new DeviceAuthenticator(state, deviceSecret);
         shardRequests = new ShardRequests(core);
+        this.registers = registers;
     }
 
     static DeviceResponse.Builder createResponse(DeviceRequest request) {
@@ -94,6 +99,8 @@ final class RequestHandler {
         } else if (isForShard(request)) {
             shardRequests.submitRequest(session, request, deviceIndex);
 
+        } else if (request.hasStoreRegister() || request.hasLoadRegister()) {
+            exchangeRegister(session, request, deviceIndex);
         } else {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
         }
@@ -110,6 +117,29 @@ final class RequestHandler {
         } else {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_REFUSED);
         }
+    }
+
+    /** A load is a store without a boundary. */
+    private void exchangeRegister(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+        LinkRegister register = request.getStoreRegister();
+        var _ = registers
+                .storeRegister(BoundaryRegister.newBuilder()
+                        .setDeviceIndex(deviceIndex)
+                        .setBoundaryMillis(register.getBoundaryMs())
+                        .setEnergyWattHours(register.getEnergyWh())
+                        .setIsInterpolated(register.getIsInterpolated())
+                        .build())
+                .whenComplete((stored, failure) -> {
+                    if (failure == null) {
+                        session.queueResponse(createResponse(request)
+                                .setRegister(LinkRegister.newBuilder()
+                                        .setBoundaryMs(stored.getBoundaryMillis())
+                                        .setEnergyWh(stored.getEnergyWattHours())
+                                        .setIsInterpolated(stored.getIsInterpolated())));
+                    } else {
+                        sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
+                    }
+                });
     }
 
     private ProfilePage.Builder listDevices(ConnectorSession session, int position) {

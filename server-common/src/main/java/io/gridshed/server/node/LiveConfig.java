@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.Topology;
 import io.gridshed.client.format.InvalidInputException;
@@ -97,11 +96,6 @@ public final class LiveConfig {
                         .filter(stored -> stored.topologyVersion() >= config.topologyVersion())
                         .flatMap(stored -> stored.findNode(nodeId)))
                 .map(NodeConfig::site);
-    }
-
-    /** Returns the connectors that the file has now, so that one can be added or revoked without a restart. */
-    public List<ConnectorConfig> listConnectors() {
-        return storedConfig.get().connectors();
     }
 
     private boolean isApplicable(Topology topology, NodeConfig node) {

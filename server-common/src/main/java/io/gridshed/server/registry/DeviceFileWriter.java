@@ -26,7 +26,9 @@ public final class DeviceFileWriter {
             "metering",
             "refresh_s",
             "meter_min_kw",
-            "meter_max_kw");
+            "meter_max_kw",
+            "connector",
+            "vendor_group");
 
     private DeviceFileWriter() {}
 
@@ -49,7 +51,9 @@ public final class DeviceFileWriter {
                     .addNumber(record.getRefreshSeconds());
             addUnlessZero(writer, record.getMeterExportLimitWatts() / -1e3);
             addUnlessZero(writer, record.getMeterImportLimitWatts() / 1e3);
-            writer.endRow();
+            writer.addText(record.getConnector())
+                    .addText(record.getVendorGroup())
+                    .endRow();
         }
         writer.close();
     }

@@ -16,6 +16,7 @@ import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.core.center.proto.RestrictionRecord;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.region.AssignmentChange;
@@ -173,6 +174,9 @@ public final class RegionViews {
                 Strings.emptyToNull(device.getSubstation()),
                 Strings.emptyToNull(device.getFeeder()),
                 Strings.emptyToNull(device.getProgram()),
+                Strings.emptyToNull(device.getConnector()),
+                Strings.emptyToNull(device.getVendorGroup()),
+                ExpiryEnforcer.ALL.get(device.getExpiryEnforcer()),
                 device.getComfortMinimumTenths() == 0 ? null : device.getComfortMinimumTenths() / 10.0,
                 device.getComfortMaximumTenths() == 0 ? null : device.getComfortMaximumTenths() / 10.0,
                 device.getKeyGeneration(),

@@ -45,12 +45,13 @@ record CallerFilter(NodeConfig node, LiveConfig liveConfig) implements ServerInt
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Optional<ConnectorIdentity> caller =
                 ConnectorIdentity.findPeer(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-        BooleanSupplier isListed = () -> caller.filter(identity -> identity.isListed(liveConfig.listConnectors()))
+        BooleanSupplier isListed = () -> caller.filter(
+                        identity -> identity.isListed(liveConfig.getConfig().connectors()))
                 .isPresent();
         if (!isListed.getAsBoolean()) {
             call.close(
                     Status.UNAUTHENTICATED.withDescription(
-                            "The cluster.yaml of node=%s does not list connector process=%s. If that process is new, install the current cluster.yaml on every host"
+                            "The topology of node=%s does not list connector process=%s. If that process is new, run 'gridshed cluster apply'"
                                     .formatted(
                                             node.id(),
                                             caller.map(ConnectorIdentity::processId)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Closer;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingSink;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.gateway.digest.DigestExchange;
@@ -130,13 +131,22 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
 
     @Override
     public ConnectorHub startGateway(
-            NodeContext node, RegionControl control, DigestExchange digests, ReadingSink readingSink, Closer closer) {
+            NodeContext node,
+            RegionControl control,
+            DigestExchange digests,
+            ReadingSink readingSink,
+            RegisterStore registers,
+            Closer closer) {
         this.control = control;
         Host host = process.getHost();
         dependencies =
                 new GatewayDependencies(control, digests, readingSink, host, host.getSite(), cluster.getNodeLists());
         gateway = new GatewayDriver(
-                process, dependencies, homeNetwork, () -> node.config().nodes());
+                process,
+                dependencies,
+                homeNetwork,
+                registers,
+                () -> node.config().nodes());
         return gateway.getConnectorHub();
     }
 

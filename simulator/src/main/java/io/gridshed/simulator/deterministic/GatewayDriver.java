@@ -2,6 +2,7 @@ package io.gridshed.simulator.deterministic;
 
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.client.config.NodeConfig;
+import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.gateway.coap.CoapBinding;
 import io.gridshed.gateway.coap.StartupRequests;
@@ -41,6 +42,7 @@ final class GatewayDriver {
             SimulatedProcess process,
             GatewayDependencies dependencies,
             HomeNetwork homeNetwork,
+            RegisterStore registers,
             Supplier<List<NodeConfig>> getNodes) {
         this.process = process;
         GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
@@ -54,7 +56,7 @@ final class GatewayDriver {
                 new CoapBinding(core, SimulatedConfiguration.SECRET, process.getRandom(), _ -> output, _ -> output);
         workers.addAll(binding.deferStartupRequests(new StartupRequests()));
         workers.addAll(core.getBacklogWorkers().workers());
-        connectorHub = new ConnectorHub(core, SimulatedConfiguration.SECRET, getNodes);
+        connectorHub = new ConnectorHub(core, SimulatedConfiguration.SECRET, registers, getNodes);
         workers.add(connectorHub);
         deviceInput = binding.createDeviceInput();
         backlogInput = binding.createBacklogInput();

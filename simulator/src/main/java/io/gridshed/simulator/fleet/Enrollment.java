@@ -140,6 +140,7 @@ public final class Enrollment {
                     .setHomeId("h" + population.getHome(device))
                     .setSubstation(feeder.substation())
                     .setFeeder(feeder.feederId())
+                    .setConnector(population.getConnectorName(device))
                     .build();
             return new EnrolledDevice(device, feeder.region(), record);
         };

@@ -1,0 +1,68 @@
+package io.gridshed.cli.cluster;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.gridshed.cli.common.ExitStatus;
+import io.gridshed.cli.process.NodeProcesses;
+import io.gridshed.server.node.FatalErrors;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** How a node or a connector runs in the foreground, as a picocli mixin. */
+public final class ServerProcess {
+    /** Ratis waits for its event loops to be idle, which took up to 20 s while peers kept sending. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+
+    @Option(
+            names = NodeProcesses.SUPERVISED_OPTION,
+            description = "Exit when standard input closes, so that the process cannot outlive its parent.")
+    private boolean isSupervised;
+
+    /** Call this before anything starts. */
+    public void installFailureHandlers() {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> FatalErrors.haltProcess(failure));
+        if (isSupervised) {
+            Thread.ofPlatform().name("parent-monitor").daemon().start(ServerProcess::haltAtEndOfInput);
+        }
+    }
+
+    /** Blocks until the process is asked to stop, and then closes {@code server}. */
+    public int runUntilStopped(AutoCloseable server, MeterRegistry metrics, String description)
+            throws InterruptedException {
+        ProcessMetrics.registerMetrics(metrics);
+        Logger logger = LoggerFactory.getLogger(ServerProcess.class);
+        logger.info("Started {}", description);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, logger), "shutdown"));
+        Thread.currentThread().join();
+        return ExitStatus.SUCCESS;
+    }
+
+    /** Stopping early is safe: everything acknowledged is on disk, and every start recovers as after a crash. */
+    private static void stopServer(AutoCloseable server, Logger logger) {
+        Uninterruptibles.joinUninterruptibly(
+                Thread.ofPlatform().name("close").start(() -> closeServer(server, logger)), CLOSE_TIMEOUT);
+        logger.info("Stopped");
+    }
+
+    private static void closeServer(AutoCloseable server, Logger logger) {
+        try {
+            server.close();
+        } catch (Exception e) {
+            logger.warn("The server did not stop cleanly", e);
+        }
+    }
+
+    private static void haltAtEndOfInput() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Runtime.getRuntime().halt(ExitStatus.SUCCESS);
+    }
+}
