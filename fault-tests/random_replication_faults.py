@@ -214,10 +214,6 @@ class FaultInjector:
         cluster.node_ids[site] = [new_id if member_id == node_id else member_id for member_id in cluster.node_ids[site]]
         if node_id in cluster.processes:
             cluster.kill_node(node_id)
-        for restarted_id in list(cluster.processes):
-            self.await_recovery()
-            self.kill_node(restarted_id)
-            cluster.start_node(restarted_id)
         self.port_locks.pop(node_id, None)
 
 

@@ -69,6 +69,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Replication and recovery
 
+- [Topology in the log](topology.md)
 - [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
 - [Refilling a voter](refill.md)
 - [Reaching a region that the center's leader has no route to](relay-between-center-nodes.md)
