@@ -18,8 +18,8 @@ public final class CommandedLoad {
     /** The share of a decrease that still counts as target for one preview interval, to offset its rebound. */
     private static final double REBOUND_ALLOWANCE_FRACTION = 0.5;
 
-    /** The same share of the devices that reached their duration limit counts as target, up to this multiple of the target. */
-    private static final double MAXIMUM_ROTATION_ALLOWANCE_RATIO = 1.5;
+    /** The allowance for the rebound of rotated devices is at most this multiple of the limit without it. */
+    private static final double MAXIMUM_ROTATION_ALLOWANCE_RATIO = 2.5;
 
     private final Strata strata;
     private final List<StratumResponse> responses;
@@ -69,18 +69,21 @@ public final class CommandedLoad {
     }
 
     /**
-     * Returns {@code limitWatts} with the allowance for the rebound of devices that reached their duration limit. A round's own
-     * releases earn none, since they could fund additions without bound.
+     * Returns the commanded load that may offset the rebound of devices that reached their duration limit. It is at most that
+     * rebound, so the net shed keeps its bound. A round's own releases earn none, since they could fund additions without bound.
      *
-     * @param rotatedWatts the load of those devices
+     * @param rotatedWatts the nominal load of those devices, which no measurement lifts
+     * @param reboundWatts what the released devices draw above their controls
      */
-    static double addRotationAllowance(EventSpec spec, double limitWatts, double targetWatts, double rotatedWatts) {
-        return limitWatts
-                + resolveLimitPercent(spec.getCommandLimitPercent())
-                        / 100.0
+    static double computeRotationAllowanceWatts(
+            EventSpec spec, double targetWatts, double rotatedWatts, double reboundWatts) {
+        double limitRatio = resolveLimitPercent(spec.getCommandLimitPercent()) / 100.0;
+        return Math.min(
+                reboundWatts,
+                limitRatio
                         * Math.min(
                                 REBOUND_ALLOWANCE_FRACTION * rotatedWatts,
-                                MAXIMUM_ROTATION_ALLOWANCE_RATIO * targetWatts);
+                                MAXIMUM_ROTATION_ALLOWANCE_RATIO * targetWatts));
     }
 
     double getAssignedWatts() {

@@ -9,7 +9,6 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Holdout;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,14 +63,14 @@ final class DeviceSelector {
     private final AtomicLong firstReportMillis = new AtomicLong(Long.MAX_VALUE);
 
     private final long presenceTimeoutMillis;
-    private final Duration roundInterval;
+    private final DispatchSettings settings;
 
     DeviceSelector(RegionState state, DispatchSettings settings) {
         this.state = state;
         overlaps = new OverlapIndex(state);
         surveys = new SurveyCache(state, overlaps);
         presenceTimeoutMillis = settings.presenceTimeout().toMillis();
-        roundInterval = settings.roundInterval();
+        this.settings = settings;
     }
 
     CandidateSurvey getSurvey(EventSpec spec, long nowMillis) {
@@ -168,7 +167,7 @@ final class DeviceSelector {
             }
         }
         indexesByEventId.put(event.getEventId(), index);
-        index.indexChanges(event, state, roundInterval);
+        index.indexChanges(event, state, settings);
 
         Strata strata = index.getStrata();
         var overlap = overlaps.findOverlap(event.getEventId(), strata, index.getFinishedOverlap());

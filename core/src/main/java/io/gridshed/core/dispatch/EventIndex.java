@@ -7,6 +7,7 @@ import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ShadowTable;
@@ -14,7 +15,7 @@ import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.KeyedOrder;
-import java.time.Duration;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -71,10 +72,10 @@ final class EventIndex {
     }
 
     /** Takes in the changes of {@code event}, which must have selected a device, that are new since the last call. */
-    void indexChanges(RegionEvent event, RegionState state, Duration roundInterval) {
+    void indexChanges(RegionEvent event, RegionState state, DispatchSettings settings) {
         long beginMillis = CommandTimes.getPlannedBeginMillis(event);
         SortedMap<Long, RoaringBitmap> cohorts = state.getLimitCohorts(event.getEventId());
-        var schedule = RotationSchedule.fromEvent(event, design.getOrderKey(), roundInterval.toMillis());
+        var schedule = RotationSchedule.fromEvent(event, design.getOrderKey(), settings);
         // An earlier begin moves duration limits, and so does each confirmation of a later one.
         if (stratumIndexes.length == 0
                 || beginMillis != indexedBeginMillis
@@ -114,7 +115,20 @@ final class EventIndex {
                 lastChangeIndexes[slot] = indexedChangeCount;
             });
         }
-        indexLimits(started, cohorts, state, schedule);
+        indexLimits(started, cohorts, state, schedule, listWindowFractions(event));
+    }
+
+    /** Returns the rotation window of the additions of each change of {@code event}. */
+    private static double[] listWindowFractions(RegionEvent event) {
+        var fractionsByLogIndex = new Long2DoubleOpenHashMap();
+        for (EventRound round : event.rounds()) {
+            fractionsByLogIndex.put(
+                    round.change().logIndex(), round.measurement().getRotationWindowFraction());
+        }
+        return event.changes().stream()
+                .mapToDouble(change -> fractionsByLogIndex.get(change.logIndex()))
+                .map(fraction -> fraction == 0 ? RotationSchedule.DEFAULT_WINDOW_FRACTION : fraction)
+                .toArray();
     }
 
     /** Returns whether a device has left the cohort in which it was indexed. */
@@ -131,7 +145,8 @@ final class EventIndex {
             RoaringBitmap started,
             SortedMap<Long, RoaringBitmap> cohorts,
             RegionState state,
-            RotationSchedule schedule) {
+            RotationSchedule schedule,
+            double[] windowFractions) {
         Map<String, Long> limitMillisByProgram = new HashMap<>();
         cohorts.forEach((limitEndMillis, devices) -> {
             RoaringBitmap limited = RoaringBitmap.and(started, devices);
@@ -143,8 +158,12 @@ final class EventIndex {
                         name -> state.getProgram(name).getMaxEventDurationMillis());
                 limitSeconds[slot] = toSeconds(limitEndMillis);
                 long remainingMillis = 1000L * Math.max(0, limitSeconds[slot] - rotationSeconds[slot]);
-                long rotationMillis =
-                        schedule.computeRotationMillis(deviceIndex, limitEndMillis, limitMillis, remainingMillis);
+                long rotationMillis = schedule.computeRotationMillis(
+                        deviceIndex,
+                        limitEndMillis,
+                        limitMillis,
+                        remainingMillis,
+                        windowFractions[lastChangeIndexes[slot]]);
                 rotationSeconds[slot] =
                         rotationMillis == RotationSchedule.NO_ROTATION ? Integer.MAX_VALUE : toSeconds(rotationMillis);
             });

@@ -4,6 +4,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.dispatch.proto.SupplyPoint;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.plan.PlanGrid;
 import io.gridshed.core.plan.PlanInputs;
 import io.gridshed.core.plan.PlanInputs.TypeInputs;
@@ -12,6 +13,7 @@ import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.plan.proto.TracePoint;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -20,7 +22,10 @@ import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -38,6 +43,8 @@ record EventPlanner(
         long leadMillis,
         long nowMillis) {
     private static final int SUPPLY_POINTS_PER_TIER = 8;
+    /** The rotation window of a smaller share of the devices hardly changes the capacity. */
+    private static final double MINIMUM_BURST_FRACTION = 0.2;
     /** A plan is repeated at this interval, in appliance hours, unless the event or its shortfall changes. */
     private static final double PLAN_INTERVAL_HOURS = 1.0 / 60;
 
@@ -45,6 +52,8 @@ record EventPlanner(
      * What a running event has done so far.
      *
      * @param limitWatts the limit on commanded load, before the allowance for {@code rotatedWatts}
+     * @param burstFraction the share of the event's devices that begin together with the present additions
+     * @param windowFraction the rotation window of the previous plan
      */
     private record Progress(
             List<ResponseTrace> traces,
@@ -52,6 +61,8 @@ record EventPlanner(
             IntToLongFunction getRotationMillis,
             double limitWatts,
             double rotatedWatts,
+            double burstFraction,
+            double windowFraction,
             RoundMeasurement measurement) {
         static final Progress NONE = new Progress(
                 List.of(),
@@ -59,6 +70,8 @@ record EventPlanner(
                 _ -> RotationSchedule.NO_ROTATION,
                 0,
                 0,
+                1,
+                RotationSchedule.DEFAULT_WINDOW_FRACTION,
                 RoundMeasurement.getDefaultInstance());
     }
 
@@ -95,6 +108,7 @@ record EventPlanner(
     /** Adds the plan and its alarm to {@code round}, which has its measurement and its traces. */
     void addPlan(RegionEvent event, RoundInputs inputs, RoundEntry.Builder round) {
         RoundMeasurement measurement = round.getMeasurement();
+        double burstFraction = computeBurstFraction(event, round);
         EventPlan plan = isPlanCurrent(event, measurement)
                 ? event.controllerState().getPlan()
                 : planRemainder(new Progress(
@@ -103,8 +117,31 @@ record EventPlanner(
                         inputs.getIndex()::getRotationMillis,
                         CommandedLoad.computeLimitWatts(event, nowMillis, settings),
                         inputs.sumRotatedWatts(nowMillis),
+                        burstFraction,
+                        Math.max(
+                                RotationSchedule.DEFAULT_WINDOW_FRACTION,
+                                event.controllerState().getPlan().getRotationWindowFraction()),
                         measurement));
         setPlan(round, plan);
+        round.getMeasurementBuilder().setRotationWindowFraction((float)
+                RotationSchedule.scaleWindowFraction(plan.getRotationWindowFraction(), burstFraction));
+    }
+
+    /** Returns the share of the devices that {@code round} adds or, if larger, the share of the target that is too new to have settled. */
+    private double computeBurstFraction(RegionEvent event, RoundEntry.Builder round) {
+        long settledMillis = nowMillis - ApplianceTimes.getResponseTimeoutMillis(settings);
+        double settledWatts = event.rounds().reversed().stream()
+                .takeWhile(earlier ->
+                        earlier.change().logIndex() > spec.getPosition().getOccurrenceLogIndex())
+                .map(EventRound::measurement)
+                .filter(earlier -> earlier.getTimeMillis() <= settledMillis)
+                .mapToDouble(RoundMeasurement::getTargetWatts)
+                .findFirst()
+                .orElse(0);
+        double addedCount = Bitmaps.decodeBitmap(round.getAddedDevices()).getCardinality();
+        return Math.max(
+                1 - settledWatts / Math.max(1, spec.getTargetWatts()),
+                addedCount / Math.max(1, addedCount + event.assignedDevices().getCardinality()));
     }
 
     static void setPlan(RoundEntry.Builder round, EventPlan plan) {
@@ -156,8 +193,15 @@ record EventPlanner(
                 .setEndMillis(grid.endMillis())
                 .build();
         long beginMillis = Math.max(nowMillis, CommandTimes.getPlannedBeginMillis(planned, leadMillis));
-        var sampler = new LimitSampler(
-                state, planned, grid, beginMillis, settings.roundInterval().toMillis());
+        double[] fractions = PlanSchedule.computeTargetFractions(spec, grid);
+        IntToDoubleFunction getBurstFraction = step -> step == 0
+                ? progress.burstFraction()
+                : Math.max(0, 1 - fractions[step - 1] / Math.max(Double.MIN_NORMAL, fractions[step]));
+        var sampler = new LimitSampler(state, planned, grid, beginMillis, getBurstFraction, settings);
+        boolean hasChoice = IntStream.range(0, grid.eventStepCount())
+                        .mapToDouble(getBurstFraction)
+                        .anyMatch(fraction -> fraction > MINIMUM_BURST_FRACTION)
+                && sampler.hasRotation(pools.unused());
         Strata strata = pools.strata();
         RoaringBitmap resting = state.getCandidateTable()
                 .presence()
@@ -178,6 +222,12 @@ record EventPlanner(
                     model.getTypeModel(type),
                     model.getTypeModel(type).createForecast(grid.startMillis(), loadRatio),
                     trace,
+                    strata.sumRatedWatts(type, i -> strata.getMembers(i).getCardinality())
+                            / Math.max(
+                                    1,
+                                    strata.streamStrata(type)
+                                            .map(i -> strata.getMembers(i).getCardinality())
+                                            .sum()),
                     StratumResponse.getMinimumDutyFraction(type),
                     hours -> CommandedLoad.getNominalRatio(type, hours),
                     segmentCounts.stream()
@@ -193,14 +243,18 @@ record EventPlanner(
         return new PlanSolver(new PlanInputs(
                 grid,
                 settings.previewInterval().toMillis(),
-                PlanSchedule.computeTargetFractions(spec, grid),
+                fractions,
                 types,
                 SupplyCurve.getReuseSegmentIndex(SUPPLY_POINTS_PER_TIER),
-                (peakWatts, rotatedWatts) -> CommandedLoad.addRotationAllowance(
-                        spec,
-                        limitRatio * peakWatts + allowanceWatts,
-                        peakWatts,
-                        progress.rotatedWatts() + rotatedWatts),
+                Stream.concat(
+                                Stream.of(progress.windowFraction()),
+                                RotationSchedule.WINDOW_FRACTIONS.stream().filter(_ -> hasChoice))
+                        .distinct()
+                        .toList(),
+                (peakWatts, rotatedWatts, reboundWatts) -> limitRatio * peakWatts
+                        + allowanceWatts
+                        + CommandedLoad.computeRotationAllowanceWatts(
+                                spec, peakWatts, progress.rotatedWatts() + rotatedWatts, reboundWatts),
                 measurement.getShedWatts() + measurement.getSilentWatts() + measurement.getSettlingWatts(),
                 isMeasured
                         ? measurement.getStandardErrorWatts() + Math.abs(measurement.getSettlingWatts()) / 2

@@ -85,7 +85,7 @@ final class FleetModel {
         TypeModel model = getTypeModel(type);
         return findSettlingCurve(type)
                 .filter(_ -> model.getGainError() <= MAXIMUM_GAIN_ERROR)
-                .map(curve -> Math.max(model.getResponse().gain(), curve.getGain()))
+                .map(curve -> Math.max(model.getGain(), curve.getGain()))
                 .orElse(1.0);
     }
 }

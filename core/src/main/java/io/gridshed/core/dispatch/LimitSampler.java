@@ -14,6 +14,7 @@ import io.gridshed.protocol.message.DeviceType;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -23,8 +24,15 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param spec has the end and the restore window of the plan
  * @param firstBeginMillis when the devices that the plan's first step adds would begin
+ * @param getBurstFraction by step, the share of the event's devices that begin together with its additions
  */
-record LimitSampler(RegionState state, EventSpec spec, PlanGrid grid, long firstBeginMillis, long roundMillis) {
+record LimitSampler(
+        RegionState state,
+        EventSpec spec,
+        PlanGrid grid,
+        long firstBeginMillis,
+        IntToDoubleFunction getBurstFraction,
+        DispatchSettings settings) {
     private static final int SAMPLE_COUNT = 512;
     /** The eligibility of resting devices is checked at every so many steps. */
     private static final int ELIGIBILITY_STEP_COUNT = 4;
@@ -53,8 +61,7 @@ record LimitSampler(RegionState state, EventSpec spec, PlanGrid grid, long first
                 inheritedEndMillis = shadows.getLimitEndMillis(deviceIndex);
             }
             limits.add(new Limit(
-                    state.getProgram(state.getRegistry().getProgram(deviceIndex))
-                            .getMaxEventDurationMillis(),
+                    getLimitMillis(deviceIndex),
                     inheritedEndMillis > grid.reboundEndMillis()
                             ? Long.MAX_VALUE
                             : inheritedEndMillis - Math.floorMod(inheritedEndMillis - grid.startMillis(), stepMillis)));
@@ -62,11 +69,26 @@ record LimitSampler(RegionState state, EventSpec spec, PlanGrid grid, long first
         return new Rotation(
                 computeSurvival(RoaringBitmap.and(members, assigned), getRotationMillis, 1),
                 computeSurvival(reusable, getRotationMillis, reusableWatts),
-                IntStream.range(0, grid.eventStepCount())
-                        .mapToObj(step -> computeAdditionSurvival(limits, step))
+                windowFraction -> IntStream.range(0, grid.eventStepCount())
+                        .mapToObj(step -> computeAdditionSurvival(
+                                limits,
+                                step,
+                                RotationSchedule.scaleWindowFraction(
+                                        windowFraction, getBurstFraction.applyAsDouble(step))))
                         .toArray(double[][]::new),
                 (double) displaced.getCardinality() / Math.max(1, limits.size()),
                 computeMeanCurtailedMillis(displaced));
+    }
+
+    /** Returns whether some of {@code devices} would reach their program's limit before the end. */
+    boolean hasRotation(RoaringBitmap devices) {
+        return sampleDevices(devices).stream()
+                .mapToLong(this::getLimitMillis)
+                .anyMatch(limitMillis -> limitMillis > 0 && firstBeginMillis + limitMillis < grid.endMillis());
+    }
+
+    private long getLimitMillis(int deviceIndex) {
+        return state.getProgram(state.getRegistry().getProgram(deviceIndex)).getMaxEventDurationMillis();
     }
 
     /**
@@ -123,7 +145,7 @@ record LimitSampler(RegionState state, EventSpec spec, PlanGrid grid, long first
         return survival;
     }
 
-    private double[] computeAdditionSurvival(Multiset<Limit> limits, int additionStep) {
+    private double[] computeAdditionSurvival(Multiset<Limit> limits, int additionStep, double windowFraction) {
         long beginMillis = additionStep == 0 ? firstBeginMillis : grid.getStartMillis(additionStep);
         var survival = new double[grid.getStepCount()];
         limits.forEachEntry((limit, count) -> {
@@ -141,7 +163,8 @@ record LimitSampler(RegionState state, EventSpec spec, PlanGrid grid, long first
                                 limitEndMillis,
                                 limit.durationMillis(),
                                 grid.getMiddleMillis(step),
-                                roundMillis);
+                                windowFraction,
+                                settings);
             }
         });
         return survival;

@@ -39,7 +39,7 @@ final class PartitionSampler {
         }
         indexedDevices = devices;
         indexedChangeCount = event.changes().size();
-        index.indexChanges(event, state, settings.roundInterval());
+        index.indexChanges(event, state, settings);
         RoaringBitmap usedByOthers = overlaps.findOverlap(
                         event.getEventId(), index.getStrata(), index.getFinishedOverlap())
                 .usedByOthers();

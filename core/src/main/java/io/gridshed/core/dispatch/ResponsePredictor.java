@@ -49,7 +49,7 @@ final class ResponsePredictor {
             DispatchSettings settings) {
         this.promptSamples = promptSamples;
         this.eventAgeMillis = eventAgeMillis;
-        response = new StepResponse(model.getTypeModel(type).getResponse(), loadRatio);
+        response = new StepResponse(model.getTypeModel(type).getResponse(loadRatio), loadRatio);
         settlingCurve = model.findSettlingCurve(type);
         defaultSettlingHours = type == DeviceType.THERMOSTAT ? THERMOSTAT_SETTLING_HOURS : OTHER_SETTLING_HOURS;
         hourMillis = (double) settings.previewInterval().toMillis();

@@ -13,17 +13,25 @@ import java.util.List;
  *
  * @param endRevisions the first revision, and each one that changed the end or the restore window
  */
-record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long roundMillis) {
+record RotationSchedule(List<EventRevision> endRevisions, long orderKey, DispatchSettings settings) {
     /** The rotation time of a device that the event's end restores within its limit. */
     static final long NO_ROTATION = Long.MAX_VALUE;
 
-    /** Devices leave over this last part of their duration limit. Otherwise a whole round would leave at one instant. */
-    private static final double WINDOW_FRACTION = 0.25;
+    /** The window that a plan keeps unless a wider one raises the capacity. */
+    static final double DEFAULT_WINDOW_FRACTION = 0.25;
+
+    /** The windows among which a plan chooses for devices that begin together. See journal/planned-rotation.md. */
+    static final List<Double> WINDOW_FRACTIONS = List.of(DEFAULT_WINDOW_FRACTION, 0.5, 0.7, 0.9);
+
+    /** Replacements begin at different times, and so need almost no window. */
+    private static final double MINIMUM_WINDOW_FRACTION = 0.04;
+
+    private static final int MINIMUM_WINDOW_ROUND_COUNT = 3;
 
     /** A shortened window keeps at least this many rounds, because its devices reach their limits together. */
     private static final int MINIMUM_ROUND_COUNT = 10;
 
-    static RotationSchedule fromEvent(RegionEvent event, long orderKey, long roundMillis) {
+    static RotationSchedule fromEvent(RegionEvent event, long orderKey, DispatchSettings settings) {
         List<EventRevision> endRevisions = new ArrayList<>();
         EventSpec previous = null;
         for (EventRevision revision : event.revisions()) {
@@ -35,7 +43,16 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
             }
             previous = spec;
         }
-        return new RotationSchedule(endRevisions, orderKey, roundMillis);
+        return new RotationSchedule(endRevisions, orderKey, settings);
+    }
+
+    /**
+     * Returns the last share of their duration limit over which the additions of one round are replaced.
+     *
+     * @param burstFraction the share of the event's devices that begin together with them
+     */
+    static double scaleWindowFraction(double plannedFraction, double burstFraction) {
+        return Math.max(MINIMUM_WINDOW_FRACTION, plannedFraction * burstFraction);
     }
 
     /**
@@ -43,9 +60,12 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
      *
      * @param limitMillis that of the device's program now, which may have changed since the device was selected
      * @param remainingMillis from the device's begin in this event to its limit; less than {@code limitMillis} if inherited
+     * @param windowFraction as logged by the round that added the device
      */
-    long computeRotationMillis(int deviceIndex, long limitEndMillis, long limitMillis, long remainingMillis) {
-        double windowMillis = computeWindowMillis(limitMillis, remainingMillis, roundMillis);
+    long computeRotationMillis(
+            int deviceIndex, long limitEndMillis, long limitMillis, long remainingMillis, double windowFraction) {
+        long roundMillis = settings.roundInterval().toMillis();
+        double windowMillis = computeWindowMillis(limitMillis, remainingMillis, windowFraction, settings);
         long hash = HashCommon.murmurHash3(orderKey + deviceIndex);
         long rotationMillis = NO_ROTATION;
         for (EventRevision revision : endRevisions) {
@@ -81,13 +101,15 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
             long limitEndMillis,
             long limitMillis,
             long timeMillis,
-            long roundMillis) {
+            double windowFraction,
+            DispatchSettings settings) {
+        long roundMillis = settings.roundInterval().toMillis();
         long overrunMillis = RegionEvent.computeScheduledHardEndMillis(spec) - limitEndMillis;
         if (overrunMillis <= 0) {
             return 1;
         }
         double affectedFraction = Math.min(1, (double) overrunMillis / Math.max(1, spec.getRestoreWindowMillis()));
-        double windowMillis = computeWindowMillis(limitMillis, limitEndMillis - beginMillis, roundMillis);
+        double windowMillis = computeWindowMillis(limitMillis, limitEndMillis - beginMillis, windowFraction, settings);
         double remainingFraction = Math.max(
                 computeLeadProbability(windowMillis, limitEndMillis - timeMillis, roundMillis),
                 computeLeadProbability(
@@ -97,8 +119,15 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
         return 1 - affectedFraction * (1 - remainingFraction);
     }
 
-    private static double computeWindowMillis(long limitMillis, long remainingMillis, long roundMillis) {
-        double windowMillis = WINDOW_FRACTION * remainingMillis;
+    private static double computeWindowMillis(
+            long limitMillis, long remainingMillis, double windowFraction, DispatchSettings settings) {
+        long roundMillis = settings.roundInterval().toMillis();
+        double defaultMillis = DEFAULT_WINDOW_FRACTION * remainingMillis;
+        double windowMillis = Math.clamp(
+                windowFraction * remainingMillis,
+                Math.min(defaultMillis, (double) MINIMUM_WINDOW_ROUND_COUNT * roundMillis),
+                Math.max(defaultMillis, (double)
+                        (remainingMillis - settings.minimumOnTime().toMillis())));
         return remainingMillis + roundMillis < limitMillis
                 ? Math.min((double) remainingMillis, Math.max(windowMillis, (double) MINIMUM_ROUND_COUNT * roundMillis))
                 : windowMillis;
@@ -112,7 +141,8 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, long ro
     }
 
     private long computeLeadMillis(double windowMillis, long hash) {
-        double minimumMillis = getMinimumLeadMillis(windowMillis, roundMillis);
+        double minimumMillis =
+                getMinimumLeadMillis(windowMillis, settings.roundInterval().toMillis());
         return (long) (minimumMillis + (hash >>> 11) * 0x1.0p-53 * (windowMillis - minimumMillis));
     }
 

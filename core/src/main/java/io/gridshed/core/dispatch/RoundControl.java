@@ -53,15 +53,19 @@ final class RoundControl {
         controllerState = inputs.learnedState().toBuilder().setTimeMillis(nowMillis);
         targetWatts = RoundSchedule.getAssignmentTargetWatts(
                 event.getSpec(), controllerState.getLeadMillis(), nowMillis, settings);
+        double limitWatts = CommandedLoad.computeLimitWatts(event, nowMillis, settings);
+        double maximumAllowanceWatts = CommandedLoad.computeRotationAllowanceWatts(
+                event.getSpec(),
+                (double) event.getSpec().getTargetWatts(),
+                inputs.sumRotatedWatts(nowMillis),
+                Double.POSITIVE_INFINITY);
         load = new CommandedLoad(
                 inputs.getIndex().getStrata(),
                 samples,
                 inputs.responses(),
-                CommandedLoad.addRotationAllowance(
-                        event.getSpec(),
-                        CommandedLoad.computeLimitWatts(event, nowMillis, settings),
-                        (double) event.getSpec().getTargetWatts(),
-                        inputs.sumRotatedWatts(nowMillis)));
+                limitWatts + Math.min(maximumAllowanceWatts, inputs.settling().reboundWatts()));
+        // Missing reports hide the rebound. That stops additions, but must not release devices.
+        double releaseLimitWatts = limitWatts + maximumAllowanceWatts;
         decision = new RoundDecision(inputs.pools(), inputs.supply(), inputs.responses());
         measurement = RoundMeasurement.newBuilder()
                 .setTimeMillis(nowMillis)
@@ -76,8 +80,8 @@ final class RoundControl {
                         .sum());
         if (targetWatts == 0) {
             decision.releaseFraction(1);
-        } else if (load.getAssignedWatts() > LIMIT_RELEASE_RATIO * load.getLimitWatts()) {
-            decision.releaseFraction(1 - load.getLimitWatts() / load.getAssignedWatts());
+        } else if (load.getAssignedWatts() > LIMIT_RELEASE_RATIO * releaseLimitWatts) {
+            decision.releaseFraction(1 - releaseLimitWatts / load.getAssignedWatts());
         }
         inputs.estimate().ifPresentOrElse(this::controlShed, this::controlUnknownShed);
         raiseAlarms();

@@ -2,7 +2,7 @@ package io.gridshed.core.plan;
 
 import io.gridshed.core.plan.proto.TracePoint;
 import java.util.List;
-import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleFunction;
 import java.util.function.DoubleUnaryOperator;
 
 /**
@@ -10,7 +10,7 @@ import java.util.function.DoubleUnaryOperator;
  *
  * @param targetFractions the target in each step, relative to the event's peak target
  * @param reuseSegmentIndex the segment of the selection order before which rounds reuse released devices
- * @param commandLimitWatts the limit on commanded load, by the peak target and the nominal load that the plan has rotated
+ * @param windowFractions the rotation windows to choose from. The first is kept unless another is clearly better.
  * @param measuredWatts the shed once the commands in flight have settled
  * @param measurementErrorWatts its standard error; infinite if there is no measurement
  */
@@ -21,9 +21,17 @@ public record PlanInputs(
         double[] targetFractions,
         List<TypeInputs> types,
         int reuseSegmentIndex,
-        DoubleBinaryOperator commandLimitWatts,
+        List<Double> windowFractions,
+        CommandLimit commandLimit,
         double measuredWatts,
         double measurementErrorWatts) {
+    /** The limit on commanded load. */
+    @FunctionalInterface
+    public interface CommandLimit {
+        /** @param rotatedWatts the nominal load of the devices that the plan has rotated */
+        double computeLimitWatts(double peakWatts, double rotatedWatts, double reboundWatts);
+    }
+
     /**
      * The devices of one type.
      *
@@ -37,6 +45,7 @@ public record PlanInputs(
             TypeModel model,
             LoadForecast forecast,
             List<TracePoint> trace,
+            double meanRatedWatts,
             double minimumLoadRatio,
             DoubleUnaryOperator commandedRatio,
             double[] segmentWatts,
@@ -48,14 +57,14 @@ public record PlanInputs(
      *
      * @param assignedSurvival the share of the assigned devices that remain
      * @param reusableWatts the released devices that could still be curtailed
-     * @param additionSurvivals by the step in which unused devices are added, the share of them that remain
+     * @param getAdditionSurvivals for a rotation window, and by the step in which unused devices are added, the share of them that remain
      * @param displacedFraction the share of the unused devices that another event curtails
      * @param displacedMillis for how long it has done so, on average
      */
     public record Rotation(
             double[] assignedSurvival,
             double[] reusableWatts,
-            double[][] additionSurvivals,
+            DoubleFunction<double[][]> getAdditionSurvivals,
             double displacedFraction,
             long displacedMillis) {}
 }

@@ -66,7 +66,11 @@ final class PlanRun {
 
     private void addDevices(int step) {
         headroomWatts = policy.hasCommandLimit()
-                ? inputs.commandLimitWatts().applyAsDouble(peakWatts, sumTypes(type -> type.getRotatedWatts(step)))
+                ? inputs.commandLimit()
+                                .computeLimitWatts(
+                                        peakWatts,
+                                        sumTypes(type -> type.getRotatedWatts(step)),
+                                        sumTypes(TypeRun::getStepReboundWatts))
                         - sumTypes(type -> type.getCommandedWatts(step))
                 : Double.POSITIVE_INFINITY;
         types.forEach(type -> type.prepareAdditions(step));

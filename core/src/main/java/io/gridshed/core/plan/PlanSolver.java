@@ -17,6 +17,12 @@ public final class PlanSolver {
     private static final double SPARE_FRACTION = 0.15;
 
     private static final double UNMEASURED_SPARE_FRACTION = 0.25;
+    /** Further devices are spare, up to {@link #MAXIMUM_CONTROL_SPARE_FRACTION}, while the standard error would exceed this share of the target. */
+    private static final double STANDARD_ERROR_FRACTION = 0.025;
+
+    private static final double MAXIMUM_CONTROL_SPARE_FRACTION = 0.35;
+    /** A wider rotation window ends curtailments early, so it must raise the capacity by this ratio. */
+    private static final double WINDOW_GAIN_RATIO = 1.03;
     /** A difference between the measured and the simulated shed counts as far as it exceeds this many standard errors. */
     private static final double CORRECTION_STANDARD_ERRORS = 2;
 
@@ -26,12 +32,14 @@ public final class PlanSolver {
 
     private final PlanInputs inputs;
     private final PlanGrid grid;
-    private final List<TypeRun> initialTypes = new ArrayList<>();
+    private List<TypeRun> initialTypes = new ArrayList<>();
     private final double[] targetFractions;
     private final double[] correctionWatts;
     private final double unmeasuredFraction;
     /** No step can shed more. */
     private final double maximumWatts;
+    /** The variance of the load of all usable devices at the end, if each is either off or at its rated power. */
+    private double loadVariance;
 
     public PlanSolver(PlanInputs inputs) {
         this.inputs = inputs;
@@ -43,8 +51,7 @@ public final class PlanSolver {
         double unmeasuredWatts = 0;
         var remainingWatts = new double[grid.getStepCount()];
         for (TypeInputs type : inputs.types()) {
-            var replay =
-                    TraceReplay.replayTrace(type.trace(), type.model().getResponse(), (double) inputs.hourMillis());
+            var replay = TraceReplay.replayTrace(type.trace(), getResponse(type), (double) inputs.hourMillis());
             simulatedWatts +=
                     replay.sheds().isEmpty() ? 0 : replay.sheds().getLast().getTotalWatts();
             double peakShedRatio = findPeakShedRatio(type);
@@ -54,14 +61,16 @@ public final class PlanSolver {
                     remainingWatts,
                     step -> remainingWatts[step]
                             + typeAssignedWatts * type.rotation().assignedSurvival()[step]);
-            double typeLoadWatts = typeAssignedWatts
-                    + peakShedRatio
-                            * (Arrays.stream(type.segmentWatts()).sum()
-                                    + type.rotation().reusableWatts()[0]
-                                    + type.lateWatts()[grid.eventStepCount() - 1]);
+            double supplyWatts = Arrays.stream(type.segmentWatts()).sum()
+                    + type.rotation().reusableWatts()[0]
+                    + type.lateWatts()[grid.eventStepCount() - 1];
+            double typeLoadWatts = typeAssignedWatts + peakShedRatio * supplyWatts;
+            double endRatio = Math.min(1, type.forecast().getLoadRatio(grid.endMillis()));
+            loadVariance += endRatio * (1 - endRatio) * type.meanRatedWatts() * supplyWatts;
             loadWatts += typeLoadWatts;
             unmeasuredWatts += typeLoadWatts * computeUnmeasuredFraction(type);
-            initialTypes.add(new TypeRun(type, replay.cohorts(), grid, inputs.hourMillis()));
+            initialTypes.add(new TypeRun(type, replay.cohorts(), grid, inputs.hourMillis())
+                    .withWindow(inputs.windowFractions().getFirst()));
         }
         unmeasuredFraction = unmeasuredWatts / Math.max(1, loadWatts);
         double differenceWatts = inputs.measuredWatts() - simulatedWatts;
@@ -81,8 +90,9 @@ public final class PlanSolver {
 
     /** Returns the plan for a peak target of {@code targetWatts}. */
     public EventPlan.Builder createPlan(double targetWatts) {
-        var policy = new Policy(SPARE_FRACTION + UNMEASURED_SPARE_FRACTION * unmeasuredFraction, true);
+        double windowFraction = selectWindow(findUpperBoundWatts(targetWatts));
         double expectedWatts = findCapacityWatts(Policy.UNRESTRICTED, findUpperBoundWatts(targetWatts));
+        var policy = new Policy(computeSpareFraction(expectedWatts), true);
         double sustainedWatts = findCapacityWatts(policy, expectedWatts);
         double excessiveWatts = sustainedWatts + (1 - SUSTAINABLE_FRACTION) * expectedWatts;
         var excessive = new PlanRun(inputs, initialTypes, policy, excessiveWatts);
@@ -91,6 +101,7 @@ public final class PlanSolver {
                 new PlanRun(inputs, initialTypes, policy, targetWatts), SUSTAINABLE_FRACTION * targetWatts);
         EventPlan.Builder plan = EventPlan.newBuilder()
                 .setStartMillis(grid.startMillis())
+                .setRotationWindowFraction(windowFraction)
                 .setExpectedCapacityWatts(expectedWatts)
                 .setSustainedCapacityWatts(sustainedWatts)
                 .setIsCommandLimited(excessive.isCommandLimited())
@@ -138,6 +149,39 @@ public final class PlanSolver {
         return hourlyWatts;
     }
 
+    /** Switches {@link #initialTypes} to the rotation window with the highest capacity, and returns that window. */
+    private double selectWindow(double upperBoundWatts) {
+        List<Double> fractions = inputs.windowFractions();
+        double bestFraction = fractions.getFirst();
+        var policy = new Policy(0, true);
+        double bestWatts = fractions.size() > 1 ? findCapacityWatts(policy, upperBoundWatts) : 0;
+        for (double fraction : fractions.subList(1, fractions.size())) {
+            List<TypeRun> types =
+                    initialTypes.stream().map(type -> type.withWindow(fraction)).toList();
+            double trialWatts = Math.max(WINDOW_GAIN_RATIO * bestWatts, Math.scalb(upperBoundWatts, -BISECTION_COUNT));
+            if (trialWatts > 0
+                    && countHeldSteps(new PlanRun(inputs, types, policy, trialWatts), trialWatts)
+                            == grid.eventStepCount()) {
+                initialTypes = types;
+                bestFraction = fraction;
+                bestWatts = findCapacityWatts(policy, upperBoundWatts);
+            }
+        }
+        return bestFraction;
+    }
+
+    /** With s spare devices for each used one, the variance of the measured shed is {@code loadVariance / s}. */
+    private double computeSpareFraction(double expectedWatts) {
+        double errorWatts = STANDARD_ERROR_FRACTION * expectedWatts / (1 + MAXIMUM_CONTROL_SPARE_FRACTION);
+        return Math.max(
+                SPARE_FRACTION + UNMEASURED_SPARE_FRACTION * unmeasuredFraction,
+                Math.min(MAXIMUM_CONTROL_SPARE_FRACTION, loadVariance / Math.max(1, errorWatts * errorWatts)));
+    }
+
+    private TypeResponse getResponse(TypeInputs type) {
+        return type.model().getResponse(type.forecast().getLoadRatio(grid.startMillis()));
+    }
+
     /** Any target holds if all that remains of the schedule is 0. */
     private double findUpperBoundWatts(double targetWatts) {
         double highestFraction = Arrays.stream(targetFractions).max().orElseThrow();
@@ -172,7 +216,7 @@ public final class PlanSolver {
     }
 
     private double findPeakShedRatio(TypeInputs type) {
-        return type.model().getResponse().gain()
+        return getResponse(type).gain()
                 * IntStream.range(0, grid.eventStepCount())
                         .mapToDouble(step -> type.forecast().getLoadRatio(grid.getMiddleMillis(step)))
                         .max()

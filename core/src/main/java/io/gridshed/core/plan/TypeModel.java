@@ -13,14 +13,22 @@ public final class TypeModel {
 
     private static final double OPT_OUT_PRIOR_HOURS = 0.25;
 
+    private final DeviceType type;
     private final List<WeightedTrace> traces;
     private final ResponseFit.Result fit;
     private final DailyProfile profile;
     private final long measuredMillis;
 
     private TypeModel(DeviceType type, List<WeightedTrace> traces, double hourMillis) {
+        this.type = type;
         this.traces = traces;
-        TypeResponse defaults = TypeResponse.getDefault(type);
+        TypeResponse defaults = TypeResponse.getDefault(
+                type,
+                traces.stream()
+                        .flatMap(trace -> trace.points().stream())
+                        .mapToDouble(TracePoint::getLoadRatio)
+                        .average()
+                        .orElse(0));
         var prior = new TypeResponse(
                 defaults.gain(),
                 defaults.storageHours(),
@@ -51,8 +59,13 @@ public final class TypeModel {
                 : new TypeModel(type, selected, (double) hourMillis);
     }
 
-    public TypeResponse getResponse() {
-        return fit.response();
+    /** @param loadRatio the present one, which matters only before any event */
+    public TypeResponse getResponse(double loadRatio) {
+        return traces.isEmpty() ? TypeResponse.getDefault(type, loadRatio) : fit.response();
+    }
+
+    public double getGain() {
+        return fit.response().gain();
     }
 
     /** Returns the standard error of the response's gain, relative to it. */

@@ -26,11 +26,19 @@ public record TypeResponse(
         int uniformity) {
     private static final int REBOUND_UNIFORMITY = 2;
 
-    /** Returns the response that is assumed before any event. The values are those of the physical load model. */
-    static TypeResponse getDefault(DeviceType type) {
+    /** The default water heater never runs for a larger share of the time. */
+    private static final double MAXIMUM_WATER_HEATER_LOAD_RATIO = 0.15;
+
+    /**
+     * Returns the response that is assumed before any event. The values are those of the physical load model. A tank is sized for
+     * its demand, so water heaters whose {@code loadRatio} is beyond that model's store as many hours of their own load.
+     */
+    static TypeResponse getDefault(DeviceType type, double loadRatio) {
         return switch (type) {
             case THERMOSTAT -> new TypeResponse(1, 0.8, 0.08, 0.85, 0.12, 1, 0.06, 2);
-            case WATER_HEATER -> new TypeResponse(0.45, 0.3, 0.05, 1, 0.12, 1, 0, 1);
+            case WATER_HEATER ->
+                new TypeResponse(
+                        0.45, 0.3 * Math.max(1, loadRatio / MAXIMUM_WATER_HEATER_LOAD_RATIO), 0.05, 1, 0.12, 1, 0, 1);
             case BATTERY -> new TypeResponse(1, 1.45, 0.005, 1.4, 0.12, 1.1, 0, 3);
             case EV_CHARGER -> new TypeResponse(1, 12, 0.01, 0.35, 0.12, 1, 0, 3);
         };

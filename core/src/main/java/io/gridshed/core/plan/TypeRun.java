@@ -26,6 +26,8 @@ final class TypeRun {
     private final TypeCohorts cohorts;
     private final double[] reusableWatts;
     private final double displacedDemandHours;
+    private double[][] additionSurvivals = {};
+    private double stepReboundWatts;
     private double usedLateWatts;
     private double rotatedRatedWatts;
     // This step's additions per rated watt that is taken, already advanced to its end.
@@ -65,8 +67,16 @@ final class TypeRun {
         grid = initial.grid;
         displacedDemandHours = initial.displacedDemandHours;
         intervals = initial.intervals;
+        additionSurvivals = initial.additionSurvivals;
         cohorts = initial.cohorts.copyState();
         reusableWatts = initial.reusableWatts.clone();
+    }
+
+    /** Returns a copy of this run, which must not have begun, with the rotation window {@code windowFraction}. */
+    TypeRun withWindow(double windowFraction) {
+        var copy = new TypeRun(this);
+        copy.additionSurvivals = inputs.rotation().getAdditionSurvivals().apply(windowFraction);
+        return copy;
     }
 
     /** Removes the devices that leave by a limit, an opt-out or the restore window, and returns the step's shed without additions. */
@@ -81,7 +91,14 @@ final class TypeRun {
             rotatedRatedWatts += cohort.ratedWatts * (1 - survivingFraction);
             cohorts.releaseWatts(cohort, cohort.ratedWatts * (1 - stayingFraction * survivingFraction));
         }
-        return cohorts.advanceAll(interval).getTotalWatts();
+        TypeCohorts.Shed shed = cohorts.advanceAll(interval);
+        stepReboundWatts = -shed.releasedWatts();
+        return shed.getTotalWatts();
+    }
+
+    /** Returns the rebound of the released devices in the last step. */
+    double getStepReboundWatts() {
+        return stepReboundWatts;
     }
 
     double getCommandedWatts(int step) {
@@ -105,7 +122,7 @@ final class TypeRun {
     /** Sets the ratios of both supplies for {@code step}. */
     void prepareAdditions(int step) {
         Rotation rotation = inputs.rotation();
-        double[] survival = rotation.additionSurvivals()[step];
+        double[] survival = additionSurvivals[step];
 
         unusedCohorts = List.of(
                 cohorts.createCohort(survival[step] * rotation.displacedFraction(), displacedDemandHours),

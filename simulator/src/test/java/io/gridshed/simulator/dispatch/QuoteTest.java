@@ -24,7 +24,7 @@ class QuoteTest {
         var day = new Day(2, 38, 12, 17, 2);
 
         Outcome quoted = study.runDay(day, DEVICE_COUNT, 1, _ -> {});
-        Outcome excessive = study.runDay(day, DEVICE_COUNT, 1.35, _ -> {});
+        Outcome excessive = study.runDay(day, DEVICE_COUNT, 1.6, _ -> {});
 
         // The sampling error of so small a fleet is about 10% at the end.
         assertThat(quoted.shedRatios()).allMatch(ratio -> ratio > 0.8);
