@@ -64,6 +64,12 @@ class PayloadReader:
             "deliver_by_ms",
         )
 
+    def read_start_by(self) -> Json:
+        return self.read_fields("start_by_ms") if self.has_remaining() else {}
+
+    def read_push(self) -> Json:
+        return self.read_command() | self.read_start_by()
+
     def read_reply(self) -> Json:
         code = self.read_varint()
         if code == 0:
@@ -77,6 +83,7 @@ class PayloadReader:
             for names in (["request_interval_ms"], ["stored_count", "first_interval_start_ms"]):
                 if self.has_remaining():
                     reply |= self.read_fields(*names)
+            reply["desired"] |= self.read_start_by()
             return reply
         if code <= 3:
             return {
@@ -367,7 +374,7 @@ class CoapDevice(Device):
             return
         if partial_iv not in context.received_partial_ivs:
             context.received_partial_ivs.add(partial_iv)
-            self.apply_command(PayloadReader(parse_coap(plaintext, 1)[3]).read_command(), address[0])
+            self.apply_command(PayloadReader(parse_coap(plaintext, 1)[3]).read_push(), address[0])
             ciphertext = context.sender_cipher.encrypt(nonce, b"\x44\xff" + self.encode_status(), aad)
             self.pass_link(
                 self.write_datagram, bytes([0x50 | len(token), 0x44]) + os.urandom(2) + token + b"\x90\xff" + ciphertext, address

@@ -197,7 +197,9 @@ def check_events(history: History) -> None:
                         if get_site(entry) == "center"
                         else create.effective_times.get(get_site(entry), math.inf)
                     )
-                    history.check_case("P3 an event is known", entry["sent_time"] < known_time, entry)
+                    # A replay gets the outcome of its key's first attempt.
+                    sent_time = history.first_send_times.get(entry["key"], entry["sent_time"])
+                    history.check_case("P3 an event is known", sent_time < known_time, entry)
         for request in amends + history.requests["cancel"]:
             if request.subject_id == event_id and request.site == "center" and request.start_time > create.commit_time:
                 history.check_case(

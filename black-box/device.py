@@ -162,6 +162,10 @@ class Device(ABC):
         self.record_entry("command", host, command=command, key_generation=self.key_generation, **fields)
         number, is_curtailment = (command["epoch"], command["index"]), command["action"] != "release"
         is_resumption = number == self.sequence_number and is_curtailment and not self.held_command and not self.has_ended
+        if not is_curtailment and number >= self.sequence_number and self.held_command and not fields.get("is_token"):
+            if command.get("event_id") != self.held_command["event_id"]:
+                self.end_ms = 0
+                self.enforce_lease()
         if (number <= self.sequence_number and not is_resumption) or (is_curtailment and self.is_opted_out):
             return
         if is_curtailment and (not self.clock or self.get_time_bounds()[1] >= command["deliver_by_ms"]):
@@ -177,6 +181,7 @@ class Device(ABC):
             event_id=command.get("event_id"),
             is_resumption=is_resumption,
         )
+        was_curtailing = self.is_curtailing
         if is_curtailment:
             if self.held_command and self.held_command["event_id"] != command["event_id"]:
                 self.end_curtailment()
@@ -185,15 +190,16 @@ class Device(ABC):
             self.end_ms = min(self.end_ms, command["release_at_ms"])
         else:
             self.held_command = None
-        self.enforce_lease()
+        self.enforce_lease(was_curtailing)
         if request or fields.get("is_token"):
             self.next_sync_time = 0
 
-    def enforce_lease(self) -> None:
+    def enforce_lease(self, was_curtailing: bool = False) -> None:
         command = self.held_command
         if command and self.clock:
             lower_ms, upper_ms = self.get_time_bounds()
-            if upper_ms >= self.end_ms:
+            is_too_late = not (was_curtailing or self.is_curtailing) and 0 < command.get("start_by_ms", 0) <= upper_ms
+            if upper_ms >= self.end_ms or is_too_late:
                 self.has_ended = True
                 self.end_curtailment()
             elif not self.is_curtailing and lower_ms >= command["not_before_ms"]:

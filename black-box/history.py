@@ -89,6 +89,7 @@ class History:
                     self.commands[entry["device_id"]].append(entry)
             elif entry["kind"] == "operator" and entry["key"]:
                 attempts[entry["key"]].append(entry)
+        self.first_send_times = {key: min(entry["sent_time"] for entry in entries) for key, entries in attempts.items()}
         self.requests: dict[Any, list[Request]] = defaultdict(list)
         for request in sorted(map(Request, attempts.values()), key=attrgetter("start_time")):
             self.requests[request.operation].append(request)
