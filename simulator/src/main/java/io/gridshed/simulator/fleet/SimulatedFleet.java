@@ -13,6 +13,7 @@ import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.runtime.DeviceGroup;
 import io.gridshed.simulator.fleet.runtime.FleetBlueprint;
 import io.gridshed.simulator.fleet.runtime.StepInstance;
+import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.fleet.step.DeviceSelections;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
@@ -277,8 +278,10 @@ public final class SimulatedFleet implements Fleet {
 
     private static @Nullable MqttConnector createMqttConnector(FleetOptions options, BitSet runningDevices)
             throws IOException {
-        int deviceCount = (int)
-                runningDevices.stream().filter(options.population()::usesMqtt).count();
+        int deviceCount = (int) runningDevices.stream()
+                .filter(device -> options.population().usesMqtt(device)
+                        || options.population().getTransport(device) == Transport.OCPP)
+                .count();
         if (deviceCount == 0) {
             return null;
         }

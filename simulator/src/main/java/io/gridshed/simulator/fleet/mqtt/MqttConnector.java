@@ -10,8 +10,8 @@ import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -29,10 +29,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
-/** Opens the MQTT connections of one process, on its own I/O threads. Thread-safe. */
+/** Opens the MQTT and OCPP connections of one process, on its own I/O threads. Thread-safe. */
 public final class MqttConnector implements Closeable {
     private static final int CONNECTIONS_PER_THREAD = 4000;
     private static final int RESERVED_FILE_COUNT = 1000;
@@ -46,7 +48,7 @@ public final class MqttConnector implements Closeable {
         if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                 && deviceCount > system.getMaxFileDescriptorCount() - RESERVED_FILE_COUNT) {
             throw new InvalidInputException(
-                    "%d MQTT devices need more than the limit of %d open files; lower mqtt_fraction or use more shards"
+                    "%d MQTT and OCPP devices need more than the limit of %d open files; lower their fractions or use more shards"
                             .formatted(deviceCount, system.getMaxFileDescriptorCount()));
         }
         tlsContext = createTlsContext(authorityFile);
@@ -69,7 +71,21 @@ public final class MqttConnector implements Closeable {
     /** Connects, logs in and subscribes in the background. */
     public MqttSession openSession(
             NodeAddress node, DeviceCredentials credentials, String topicFilter, MqttSession.Listener listener) {
-        ChannelFuture connection = new Bootstrap()
+        Channel channel = openChannel(
+                node.host(),
+                node.mqttPort(),
+                drainTracker -> List.of(
+                        new MqttDecoder(2 * MqttBinding.MAX_PAYLOAD_LENGTH),
+                        MqttEncoder.INSTANCE,
+                        new SessionHandler(credentials, topicFilter, listener, drainTracker)));
+        var _ = channel.closeFuture().addListener(_ -> listener.onClosed());
+        return new MqttSession(channel);
+    }
+
+    /** Starts a TLS connection, whose channel closes on a failure. */
+    public Channel openChannel(
+            String host, int port, Function<SocketDrainTracker, List<ChannelHandler>> handlerFactory) {
+        return new Bootstrap()
                 .group(threads)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
@@ -77,19 +93,13 @@ public final class MqttConnector implements Closeable {
                     @Override
                     protected void initChannel(Channel channel) {
                         SocketDrainTracker drainTracker = requireNonNull(drainTrackers.get(channel.eventLoop()));
-                        channel.pipeline()
-                                .addLast(
-                                        drainTracker,
-                                        tlsContext.newHandler(channel.alloc(), node.host(), node.mqttPort()),
-                                        new MqttDecoder(2 * MqttBinding.MAX_PAYLOAD_LENGTH),
-                                        MqttEncoder.INSTANCE,
-                                        new SessionHandler(credentials, topicFilter, listener, drainTracker));
+                        channel.pipeline().addLast(drainTracker, tlsContext.newHandler(channel.alloc(), host, port));
+                        handlerFactory.apply(drainTracker).forEach(channel.pipeline()::addLast);
                     }
                 })
-                .connect(node.host(), node.mqttPort())
-                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        var _ = connection.channel().closeFuture().addListener(_ -> listener.onClosed());
-        return new MqttSession(connection.channel());
+                .connect(host, port)
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .channel();
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * periodic task, so whatever it reads after the second arrived after the first. Confined to that thread.
  */
 @ChannelHandler.Sharable
-final class SocketDrainTracker extends ChannelInboundHandlerAdapter {
+public final class SocketDrainTracker extends ChannelInboundHandlerAdapter {
     private static final long PERIOD_MILLIS = 10;
 
     /** One selection returns at most 1,024 sockets. After this many reads it may have left some out. */
@@ -32,7 +32,7 @@ final class SocketDrainTracker extends ChannelInboundHandlerAdapter {
     }
 
     /** Returns a reference time such that all earlier input has been read. */
-    long getDrainedMicros() {
+    public long getDrainedMicros() {
         return drainedMicros;
     }
 

@@ -17,6 +17,7 @@ import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.settings.ClockSettings;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
@@ -68,7 +69,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private final IntConsumer dueSlotCollector = dueSlots::add;
     private @Nullable HomeOutages outages;
     private int bootedCount;
-    private int mqttDeviceCount;
+    private int tcpDeviceCount;
     private FleetProgress startProgress = new FleetProgress(0, 0, 0);
 
     /** @param deviceNumbers at least one device, ascending, with all running devices of each home */
@@ -161,7 +162,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
 
     public LinkTraffic getLinkTraffic() {
         return new LinkTraffic(
-                devices.length - mqttDeviceCount,
+                devices.length - tcpDeviceCount,
                 context.network().getDatagramCount(),
                 context.network().getDatagramBytes());
     }
@@ -281,10 +282,14 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                             .createAppliance(device, population.getType(device), population.getRegion(device)),
                     DeviceClock.drawClock(seed, device, definition.clocks(), offsetClasses, blueprint.originMillis()),
                     link);
-            devices[slot].readings.addHistory(historyCount);
+            if (population.getTransport(device) == Transport.OCPP) {
+                devices[slot].installFirmware(new OcppFirmware(devices[slot], blueprint, device));
+                tcpDeviceCount++;
+            }
+            devices[slot].addHistory(historyCount);
             if (blueprint.mqttConnector() != null && population.usesMqtt(device)) {
                 devices[slot].enableMqtt(blueprint.mqttConnector());
-                mqttDeviceCount++;
+                tcpDeviceCount++;
             }
         }
         homeStartSlots.add(devices.length);

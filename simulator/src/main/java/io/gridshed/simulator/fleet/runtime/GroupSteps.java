@@ -29,7 +29,7 @@ final class GroupSteps {
                 scheduleActions(disconnect, slots, device -> disconnectDevice(device, disconnect));
             case DeviceStep.Reconnect reconnect ->
                 scheduleActions(reconnect, slots, device -> {
-                    device.readings.addHistory(context.readings().countIntervals(reconnect.backlogHours()));
+                    device.addHistory(context.readings().countIntervals(reconnect.backlogHours()));
                     device.reconnectLink(instance.startMicros());
                 });
             case DeviceStep.Reboot reboot ->
@@ -59,7 +59,7 @@ final class GroupSteps {
 
     private void disconnectDevice(SimulatedDevice device, DeviceStep.Disconnect step) {
         device.disconnectLink(step.mode());
-        device.readings.addHistory(context.readings().countIntervals(step.backlogHours()));
+        device.addHistory(context.readings().countIntervals(step.backlogHours()));
         if (step.downtimeSeconds() > 0) {
             context.loop()
                     .scheduleAction(

@@ -142,6 +142,12 @@ final class SimulatedDevice extends DeviceHardware {
         firmware = vendorFirmware;
     }
 
+    void addHistory(int readingCount) {
+        if (firmware == null || firmware.usesReadingBuffer()) {
+            readings.addHistory(readingCount);
+        }
+    }
+
     void receiveMessage(FromNode message) {
         if (agent != null) {
             agent.receiveMessage(message, getDeviceMillis());

@@ -22,6 +22,11 @@ interface VendorFirmware {
 
     default void notifyLinkUp() {}
 
+    /** Returns whether the firmware uploads what {@link DeviceHardware#readings} holds. */
+    default boolean usesReadingBuffer() {
+        return true;
+    }
+
     /** Returns whether the setting changed. Equipment without a local opt-out returns false. */
     default boolean setOptedOut(boolean isOptedOut) {
         return false;

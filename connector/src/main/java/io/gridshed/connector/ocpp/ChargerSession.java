@@ -1,0 +1,234 @@
+package io.gridshed.connector.ocpp;
+
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridshed.connector.api.AttachedDevice;
+import io.gridshed.connector.api.DeviceListener;
+import io.gridshed.connector.api.DeviceProfile;
+import java.util.ArrayDeque;
+
+/**
+ * One connection of an authenticated charger, as a state machine without I/O. It assumes nothing about earlier
+ * connections. Call it on its runtime's thread, and call {@link #advanceSession} every second.
+ */
+public final class ChargerSession {
+    /** A charger that has just booted ignores or refuses calls until its {@code BootNotification} is answered. */
+    private static final long FIRST_MESSAGE_TIMEOUT_MILLIS = 2000;
+
+    /** A charger sends no other call meanwhile, not even one that starts a charge. */
+    private static final long COMMIT_TIMEOUT_MILLIS = 15_000;
+
+    private static final int MAX_DEFERRED_RESULT_COUNT = 1024;
+    private static final long POLL_INTERVAL_MILLIS = 25_000;
+    private static final long FAST_POLL_INTERVAL_MILLIS = 5000;
+
+    private record DeferredResult(OcppMessage.CallResult result, long deadlineMillis) {}
+
+    private final OcppContext context;
+    private final OcppDialect dialect;
+    private final SessionRuntime runtime;
+    private final CallChannel calls;
+    private final ChargerSetup setup;
+    private final ChargerClock clock;
+    private final OutletMeter outlet;
+    private final CurtailmentLog curtailments = new CurtailmentLog();
+    private final AttachedDevice device;
+    private final ProfileReconciler reconciler;
+    private final ReadingRecorder readings;
+    private final ArrayDeque<DeferredResult> deferredResults = new ArrayDeque<>();
+    private long firstCallMillis;
+    private long lastPollMillis;
+    private boolean isHeartbeatDue;
+    private boolean isReachable = true;
+    private boolean isRemoved;
+    private boolean isClosed;
+
+    public ChargerSession(OcppContext context, OcppVersion version, DeviceProfile profile, SessionRuntime runtime) {
+        this.context = context;
+        this.runtime = runtime;
+        dialect = version.createDialect();
+        calls = new CallChannel(runtime);
+        setup = new ChargerSetup(dialect, context.readingIntervalSeconds());
+        clock = new ChargerClock(runtime);
+        outlet = new OutletMeter(profile.ratedWatts());
+        lastPollMillis = runtime.getMonotonicMillis();
+        firstCallMillis = lastPollMillis + FIRST_MESSAGE_TIMEOUT_MILLIS;
+        device = context.link().attachDevice(profile, new DeviceListener() {
+            @Override
+            public void handleDirectiveChange(AttachedDevice changed) {
+                runtime.execute(ChargerSession.this::advanceSession);
+            }
+
+            @Override
+            public void handleRemoval(AttachedDevice removed) {
+                runtime.execute(() -> {
+                    isRemoved = true;
+                    advanceSession();
+                });
+            }
+        });
+        reconciler = new ProfileReconciler(context, dialect, device, calls, setup, clock, curtailments);
+        readings = new ReadingRecorder(context, device, runtime, curtailments, this::advanceSession);
+    }
+
+    public void receiveText(String text) {
+        if (isClosed) {
+            return;
+        }
+        firstCallMillis = runtime.getMonotonicMillis();
+        switch (OcppMessage.parseText(text)) {
+            case OcppMessage.Call call -> handleCall(call);
+            case OcppMessage.CallResult result -> calls.completeCall(result.messageId(), result.payload());
+            case OcppMessage.CallError error -> calls.completeCall(error.messageId(), MissingNode.getInstance());
+            case null -> recordProblem("invalid_message");
+        }
+        advanceSession();
+    }
+
+    /** Does what is due. */
+    public void advanceSession() {
+        if (isClosed) {
+            return;
+        }
+        if (calls.hasTimedOut() || deferredResults.size() > MAX_DEFERRED_RESULT_COUNT) {
+            recordProblem(calls.hasTimedOut() ? "call_timeout" : "rate_limit");
+            closeSession();
+            return;
+        }
+        long nowMillis = context.getRegionMillis();
+        if (isRemoved) {
+            if (calls.isIdle()) {
+                calls.sendCall(dialect.createClearProfile(), _ -> closeSession());
+            }
+            return;
+        }
+        readings.storeNextReadings(nowMillis);
+        sendDeferredResults();
+        if (isReachable != reconciler.isCurtailable(nowMillis)) {
+            isReachable = !isReachable;
+            device.setReachable(isReachable);
+        }
+        if (calls.isIdle()
+                && runtime.getMonotonicMillis() >= firstCallMillis
+                && !reconciler.trySendDirective(nowMillis)
+                && !setup.trySendStep(calls)
+                && !reconciler.trySendResume(outlet.getSuspendedSinceMillis(), nowMillis)) {
+            pollCharger();
+        }
+    }
+
+    /** Ends the session and its connection. The charger's profile expires by itself. */
+    public void closeSession() {
+        if (!isClosed) {
+            isClosed = true;
+            reconciler.forgetProfile(context.getRegionMillis());
+            device.detachDevice();
+            runtime.closeConnection();
+        }
+    }
+
+    private void handleCall(OcppMessage.Call call) {
+        if (!call.payload().isObject()) {
+            recordProblem("invalid_message");
+            sendError(call.messageId(), dialect.getFormatErrorCode(), "The payload is not a valid JSON object");
+            return;
+        }
+        long nowMillis = context.getRegionMillis();
+        ObjectNode payload = dialect.createResult(call, nowMillis);
+        if (payload == null) {
+            sendError(call.messageId(), "NotImplemented", "The action is not implemented");
+            return;
+        }
+        if (call.action().equals("BootNotification")) {
+            calls.discardResult();
+            clock.revokeVerification();
+            reconciler.forgetProfile(nowMillis);
+            setup.restartSetup(dialect.parseBootNotification(call.payload()));
+        }
+        var result = new OcppMessage.CallResult(call.messageId(), payload);
+        if (recordReport(dialect.parseReport(call), nowMillis)) {
+            deferredResults.add(new DeferredResult(result, runtime.getMonotonicMillis() + COMMIT_TIMEOUT_MILLIS));
+        } else {
+            runtime.sendText(result.formatText());
+        }
+    }
+
+    /** Returns whether the report has a boundary's register. The charger deletes that when its call is answered. */
+    private boolean recordReport(ChargerReport report, long nowMillis) {
+        setup.recordOutlet(report.outletNumber());
+        boolean isOutlet = report.outletNumber() == 1;
+        if (isOutlet && report.state() != null) {
+            outlet.setState(report.state(), nowMillis);
+            reportStoppedOutlet();
+        }
+        boolean hasBoundary = false;
+        for (MeterSample sample : report.samples()) {
+            ChargerClock.SampleTiming timing = clock.recordTimestamp(sample.timeMillis(), context.getRegionTime());
+            if (timing == ChargerClock.SampleTiming.INVALID) {
+                recordProblem("wrong_clock");
+                continue;
+            }
+            boolean isQueued = timing == ChargerClock.SampleTiming.QUEUED;
+            int powerWatts = isOutlet && !isQueued ? outlet.measurePower(sample) : MeterSample.UNKNOWN;
+            if (powerWatts != MeterSample.UNKNOWN) {
+                lastPollMillis = runtime.getMonotonicMillis();
+                reconciler.recordPower(powerWatts, nowMillis);
+                reportPower(powerWatts);
+            }
+            if (sample.energyWattHours() != MeterSample.UNKNOWN
+                    && (isOutlet || (report.outletNumber() == 0 && outlet.isSameMeter(sample)))) {
+                hasBoundary |= readings.addSample(sample, isQueued, nowMillis);
+            }
+        }
+        return hasBoundary;
+    }
+
+    private void sendDeferredResults() {
+        while (!deferredResults.isEmpty()) {
+            if (readings.isDurable()) {
+                runtime.sendText(deferredResults.remove().result().formatText());
+            } else if (runtime.getMonotonicMillis() >= deferredResults.element().deadlineMillis()) {
+                recordProblem("commit_timeout");
+                sendError(
+                        deferredResults.remove().result().messageId(), "InternalError", "The sample is not stored yet");
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Asks for a sample if none has come. That also detects a dead connection. */
+    private void pollCharger() {
+        boolean isUrgent = reconciler.isProbing() || (!clock.isVerified() && !clock.hasVerificationTimedOut());
+        if (isHeartbeatDue) {
+            // The result of a Heartbeat sets the charger's clock.
+            isHeartbeatDue = false;
+            calls.sendCall(OcppRequest.createTrigger("Heartbeat"), _ -> {});
+        } else if (runtime.getMonotonicMillis() - lastPollMillis
+                >= (isUrgent ? FAST_POLL_INTERVAL_MILLIS : POLL_INTERVAL_MILLIS)) {
+            lastPollMillis = runtime.getMonotonicMillis();
+            isHeartbeatDue = !clock.isVerified();
+            calls.sendCall(dialect.createOutletTrigger("MeterValues"), _ -> reportStoppedOutlet());
+        }
+    }
+
+    /** Many chargers send no sample outside a transaction. */
+    private void reportStoppedOutlet() {
+        if (outlet.isStopped()) {
+            reportPower(0);
+        }
+    }
+
+    private void reportPower(int powerWatts) {
+        ChargingProfile profile = curtailments.findActiveProfile(context.getRegionMillis());
+        device.reportPower(powerWatts, profile != null && !profile.isExceededBy(powerWatts));
+    }
+
+    private void sendError(String messageId, String errorCode, String description) {
+        runtime.sendText(new OcppMessage.CallError(messageId, errorCode, description).formatText());
+    }
+
+    private void recordProblem(String cause) {
+        context.recordProblem(device.getProfile().deviceId(), cause);
+    }
+}

@@ -1,0 +1,82 @@
+package io.gridshed.connector.ocpp;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The models that may be limited to 0 A: those in the settings, and those whose expiry this process has seen work. Thread-safe. */
+public final class ModelQualifications {
+    private static final Logger LOG = LoggerFactory.getLogger(ModelQualifications.class);
+
+    /** A charger names its own model, so one charger does not decide for the others. */
+    private static final int REQUIRED_PASS_COUNT = 3;
+
+    /** A probe interrupts its charger's curtailment, so few run at once. */
+    private static final int MAX_RUNNING_COUNT = 5;
+
+    /** A charger can fail only because its vehicle became full, so failures pause the probes of a model and do not end them. */
+    private static final int MAX_FAILURE_COUNT = 10;
+
+    private static final long FAILURE_RETENTION_MILLIS = 86_400_000;
+
+    private static final class ProbeResults {
+        final Set<String> runningDeviceIds = new HashSet<>();
+        final Set<String> passedDeviceIds = new HashSet<>();
+        final Map<String, Long> failureMillisByDeviceId = new HashMap<>();
+    }
+
+    private final Set<ChargerModel> qualifiedModels;
+    private final Map<ChargerModel, ProbeResults> resultsByModel = new HashMap<>();
+
+    ModelQualifications(List<ChargerModel> configuredModels) {
+        qualifiedModels = new HashSet<>(configuredModels);
+    }
+
+    synchronized boolean isQualified(ChargerModel model, String deviceId) {
+        ProbeResults results = resultsByModel.get(model);
+        return results == null
+                ? qualifiedModels.contains(model)
+                : results.passedDeviceIds.contains(deviceId)
+                        || (qualifiedModels.contains(model) && !results.failureMillisByDeviceId.containsKey(deviceId));
+    }
+
+    /** If this returns true, {@link #finishProbe} must follow. */
+    synchronized boolean tryStartProbe(ChargerModel model, String deviceId, long nowMillis) {
+        ProbeResults results = resultsByModel.computeIfAbsent(model, _ -> new ProbeResults());
+        if (qualifiedModels.contains(model)) {
+            return false;
+        }
+        results.failureMillisByDeviceId
+                .values()
+                .removeIf(failureMillis -> nowMillis - failureMillis > FAILURE_RETENTION_MILLIS);
+        return results.runningDeviceIds.size() < MAX_RUNNING_COUNT
+                && results.failureMillisByDeviceId.size() < MAX_FAILURE_COUNT
+                && !results.failureMillisByDeviceId.containsKey(deviceId)
+                && results.runningDeviceIds.add(deviceId);
+    }
+
+    /** @param outcome {@code RUNNING} for an abandoned probe */
+    synchronized void finishProbe(ChargerModel model, String deviceId, ExpiryProbe.Outcome outcome, long nowMillis) {
+        ProbeResults results = requireNonNull(resultsByModel.get(model));
+        results.runningDeviceIds.remove(deviceId);
+        if (outcome == ExpiryProbe.Outcome.FAILED) {
+            results.failureMillisByDeviceId.put(deviceId, nowMillis);
+            LOG.warn("The power of deviceId={} with model={} did not follow a profile and its expiry", deviceId, model);
+        } else if (outcome == ExpiryProbe.Outcome.PASSED) {
+            results.passedDeviceIds.add(deviceId);
+            if (results.passedDeviceIds.size() >= REQUIRED_PASS_COUNT
+                    && model.isComplete()
+                    && qualifiedModels.add(model)) {
+                LOG.info(
+                        "Profiles expire on model={}. Add it to qualified_models, so that it gets 0 A at once after a restart",
+                        model);
+            }
+        }
+    }
+}

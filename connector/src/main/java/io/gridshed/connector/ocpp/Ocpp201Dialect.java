@@ -1,0 +1,151 @@
+package io.gridshed.connector.ocpp;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+final class Ocpp201Dialect implements OcppDialect {
+    @Override
+    public OcppRequest createSetProfile(ChargingProfile profile, RateUnit unit, OcppSettings settings, long nowMillis) {
+        ObjectNode payload = OcppJson.createObject().put("evseId", 0);
+        ObjectNode fields = payload.putObject("chargingProfile")
+                .put("id", ChargingProfile.PROFILE_ID)
+                .put("chargingProfilePurpose", "ChargingStationMaxProfile");
+        ObjectNode schedule = fields.putArray("chargingSchedule").addObject().put("id", ChargingProfile.PROFILE_ID);
+        profile.writeFields(fields, schedule, unit, settings, nowMillis);
+        return new OcppRequest("SetChargingProfile", payload);
+    }
+
+    @Override
+    public OcppRequest createClearProfile() {
+        return new OcppRequest(
+                "ClearChargingProfile", OcppJson.createObject().put("chargingProfileId", ChargingProfile.PROFILE_ID));
+    }
+
+    @Override
+    public OcppRequest createOutletTrigger(String requestedMessage) {
+        OcppRequest request = OcppRequest.createTrigger(requestedMessage);
+        request.payload().putObject("evse").put("id", 1);
+        return request;
+    }
+
+    @Override
+    public String getStateMessage() {
+        return "TransactionEvent";
+    }
+
+    /** An accepted charger of this version rejects a trigger of {@code BootNotification}. */
+    @Override
+    public OcppRequest createModelQuery() {
+        return createQuery(List.of(
+                createVariable("ChargingStation", "VendorName"),
+                createVariable("ChargingStation", "Model"),
+                createVariable("ChargingStation", "FirmwareVersion")));
+    }
+
+    @Override
+    public ChargerModel parseModelResult(JsonNode result) {
+        return new ChargerModel(
+                findValue(result, "VendorName"), findValue(result, "Model"), findValue(result, "FirmwareVersion"));
+    }
+
+    @Override
+    public ChargerModel parseBootNotification(JsonNode payload) {
+        JsonNode station = payload.path("chargingStation");
+        return new ChargerModel(
+                station.path("vendorName").asText(""),
+                station.path("model").asText(""),
+                station.path("firmwareVersion").asText(""));
+    }
+
+    @Override
+    public OcppRequest createRateUnitQuery() {
+        return createQuery(List.of(createVariable("SmartChargingCtrlr", "RateUnit")));
+    }
+
+    @Override
+    public RateUnit parseRateUnitResult(JsonNode result) {
+        return RateUnit.selectUnit(findValue(result, "RateUnit"));
+    }
+
+    @Override
+    public List<OcppRequest> createConfiguration(int readingIntervalSeconds) {
+        return List.of(
+                createChange("AlignedDataCtrlr", "Measurands", MeterSample.ENERGY_MEASURAND),
+                createChange("AlignedDataCtrlr", "Interval", readingIntervalSeconds),
+                createChange("SampledDataCtrlr", "TxUpdatedMeasurands", SAMPLED_MEASURANDS),
+                createChange("SampledDataCtrlr", "TxUpdatedInterval", SAMPLE_INTERVAL_SECONDS),
+                createChange("AuthCtrlr", "LocalAuthorizeOffline", true),
+                createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", true));
+    }
+
+    @Override
+    public ChargerReport parseReport(OcppMessage.Call call) {
+        JsonNode payload = call.payload();
+        return switch (call.action()) {
+            case "MeterValues" ->
+                new ChargerReport(
+                        payload.path("evseId").asInt(), null, MeterSample.parseSamples(payload.path("meterValue")));
+            case "StatusNotification" ->
+                new ChargerReport(
+                        payload.path("evseId").asInt(),
+                        ChargerReport.OutletState.parseState(payload.path("connectorStatus")),
+                        List.of());
+            // Only a transaction's first event needs to name its EVSE.
+            case "TransactionEvent" ->
+                new ChargerReport(
+                        payload.at("/evse/id").asInt(1),
+                        ChargerReport.OutletState.parseState(payload.at("/transactionInfo/chargingState")),
+                        MeterSample.parseSamples(payload.path("meterValue")));
+            default -> ChargerReport.EMPTY;
+        };
+    }
+
+    @Override
+    public @Nullable ObjectNode createVersionResult(OcppMessage.Call call) {
+        return switch (call.action()) {
+            case "Authorize", "TransactionEvent" ->
+                call.payload().has("idToken")
+                        ? OcppJson.createObject().set("idTokenInfo", OcppJson.createStatus("Accepted"))
+                        : OcppJson.createObject();
+            case "NotifyEvent", "NotifyReport", "NotifyChargingLimit", "ClearedChargingLimit" ->
+                OcppJson.createObject();
+            default -> null;
+        };
+    }
+
+    @Override
+    public String getFormatErrorCode() {
+        return "FormatViolation";
+    }
+
+    private static String findValue(JsonNode result, String variable) {
+        return result.path("getVariableResult")
+                .valueStream()
+                .filter(item -> item.at("/variable/name").asText().equalsIgnoreCase(variable))
+                .map(item -> item.path("attributeValue").asText(""))
+                .findFirst()
+                .orElse("");
+    }
+
+    private static ObjectNode createVariable(String component, String variable) {
+        ObjectNode item = OcppJson.createObject();
+        item.putObject("component").put("name", component);
+        item.putObject("variable").put("name", variable);
+        return item;
+    }
+
+    private static OcppRequest createQuery(List<ObjectNode> variables) {
+        ObjectNode payload = OcppJson.createObject();
+        payload.putArray("getVariableData").addAll(variables);
+        return new OcppRequest("GetVariables", payload);
+    }
+
+    private static OcppRequest createChange(String component, String variable, Object value) {
+        ObjectNode payload = OcppJson.createObject();
+        payload.putArray("setVariableData")
+                .add(createVariable(component, variable).put("attributeValue", value.toString()));
+        return new OcppRequest("SetVariables", payload);
+    }
+}

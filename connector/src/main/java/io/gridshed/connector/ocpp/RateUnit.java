@@ -1,0 +1,11 @@
+package io.gridshed.connector.ocpp;
+
+enum RateUnit {
+    AMPERES,
+    WATTS;
+
+    /** Selects watts only if {@code allowedUnits} has nothing else: some chargers accept a limit in watts without effect. */
+    static RateUnit selectUnit(String allowedUnits) {
+        return allowedUnits.strip().matches("(?i)W|Power") ? WATTS : AMPERES;
+    }
+}

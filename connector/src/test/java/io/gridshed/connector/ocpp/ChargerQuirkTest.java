@@ -1,0 +1,129 @@
+package io.gridshed.connector.ocpp;
+
+import static io.gridshed.connector.ocpp.ChargerFixture.MIN_WATTS;
+import static io.gridshed.connector.ocpp.ChargerFixture.RATED_WATTS;
+import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
+import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@EnumSource(OcppVersion.class)
+class ChargerQuirkTest {
+    private final ChargerFixture fixture;
+
+    ChargerQuirkTest(OcppVersion version) {
+        fixture = new ChargerFixture(version);
+    }
+
+    @ParameterizedTest
+    @EnumSource(value = ChargerQuirk.class, mode = EnumSource.Mode.EXCLUDE, names = "IGNORES_ABSOLUTE_PROFILES")
+    void limitsMetersAndReleasesTheCharger(ChargerQuirk quirk) {
+        TestCharger charger = fixture.connectCharger(quirk);
+        fixture.advanceSeconds(60);
+        charger.sendCurtailment(2400, 900);
+        fixture.advanceSeconds(600);
+        assertThat(charger.readPowerWatts()).isEqualTo(2400);
+        assertThat(charger.device.powerWatts).isCloseTo(2400, within(200));
+        assertThat(charger.device.isCurtailing).isTrue();
+        assertThat(charger.device.readings).singleElement().satisfies(reading -> {
+            assertThat(reading.intervalStartMillis()).isEqualTo(START_MILLIS + 300_000);
+            assertThat(reading.energyWattHours()).isCloseTo(200, within(1));
+            assertThat(reading.curtailedSeconds()).isEqualTo(300);
+        });
+        charger.sendRelease();
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
+    @Test
+    void reportsAnIgnoredProfileAsNotCurtailing() {
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.IGNORES_ABSOLUTE_PROFILES);
+        charger.sendCurtailment(0, 900);
+        fixture.advanceSeconds(600);
+        assertThat(charger.device.powerWatts).isEqualTo(RATED_WATTS);
+        assertThat(charger.device.isCurtailing).isFalse();
+        assertThat(charger.listSentLimits()).containsOnly(MIN_WATTS);
+    }
+
+    @Test
+    void neverPausesAModelThatKeepsExpiredProfiles() {
+        List<TestCharger> chargers = curtailChargers(ChargerQuirk.KEEPS_EXPIRED_PROFILE);
+        fixture.advanceSeconds(900);
+        assertThat(chargers).allSatisfy(charger -> {
+            assertThat(charger.listSentLimits()).containsOnly(MIN_WATTS);
+            assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+        });
+    }
+
+    @Test
+    void pausesAModelOnlyAfterItsExpiryHasWorked() {
+        List<TestCharger> chargers = curtailChargers(ChargerQuirk.IGNORES_WATT_LIMITS);
+        fixture.advanceSeconds(44);
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(MIN_WATTS);
+        fixture.advanceSeconds(76);
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(0);
+        assertThat(chargers.getLast().listSentLimits()).containsExactly(MIN_WATTS, 0);
+    }
+
+    @Test
+    void qualifiesNoModelByOneCharger() {
+        TestCharger first = fixture.connectCharger(ChargerQuirk.IGNORES_WATT_LIMITS);
+        first.sendCurtailment(0, 900);
+        fixture.advanceSeconds(120);
+        TestCharger second = fixture.connectCharger(ChargerQuirk.IGNORES_WATT_LIMITS);
+        second.sendCurtailment(0, 900);
+        assertThat(first.readPowerWatts()).isZero();
+        assertThat(second.readPowerWatts()).isEqualTo(MIN_WATTS);
+    }
+
+    @Test
+    void doesNotQualifyAModelThatStaysPaused() {
+        List<TestCharger> chargers = curtailChargers(ChargerQuirk.STAYS_PAUSED);
+        fixture.advanceSeconds(600);
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(MIN_WATTS);
+        assertThat(chargers.getLast().listSentLimits()).containsOnly(MIN_WATTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesAChargerThatStaysPaused(boolean isOffline) {
+        fixture.restartConnector(ChargerQuirk.STAYS_PAUSED);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.STAYS_PAUSED);
+        charger.sendCurtailment(0, 60);
+        charger.isLinkDown = isOffline;
+        fixture.advanceSeconds(60);
+        assertThat(charger.readPowerWatts()).isZero();
+        if (isOffline) {
+            charger.openConnection();
+        }
+        fixture.advanceSeconds(20);
+        assertThat(charger.readPowerWatts()).isEqualTo(RATED_WATTS);
+    }
+
+    @Test
+    void repeatsALimitThatWasIgnoredAfterAPause() {
+        fixture.restartConnector(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE);
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.IGNORES_FIRST_LIMIT_AFTER_PAUSE);
+        charger.sendCurtailment(0, 600);
+        charger.sendCurtailment(2400, 600);
+        assertThat(charger.readPowerWatts()).isZero();
+        fixture.advanceSeconds(20);
+        assertThat(charger.readPowerWatts()).isEqualTo(2400);
+    }
+
+    private List<TestCharger> curtailChargers(ChargerQuirk quirk) {
+        List<TestCharger> chargers =
+                Stream.generate(() -> fixture.connectCharger(quirk)).limit(20).toList();
+        chargers.forEach(charger -> charger.sendCurtailment(0, 900));
+        return chargers;
+    }
+}
