@@ -69,7 +69,8 @@ public final class FaultyCluster implements AutoCloseable {
     /** Returns a node's identifier for each time that it has exited by itself. */
     public synchronized List<String> findCrashedNodeIds() {
         return Stream.concat(
-                        crashedNodeIds.stream(), config.getNodeIds().stream().filter(processes::hasCrashed))
+                        crashedNodeIds.stream(),
+                        NodeProcesses.listProcessIds(config).stream().filter(processes::hasCrashed))
                 .toList();
     }
 
@@ -120,10 +121,11 @@ public final class FaultyCluster implements AutoCloseable {
         cutPower(nodeIds);
         for (String nodeId : nodeIds) {
             Path nodeDirectory = directory.getNodeDirectory(nodeId);
-            if (disk != ServerStep.Disk.INTACT) {
+            boolean hasDisk = config.getNodeIds().contains(nodeId);
+            if (hasDisk && disk != ServerStep.Disk.INTACT) {
                 MoreFiles.deleteDirectoryContents(nodeDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
-            if (disk == ServerStep.Disk.OLD) {
+            if (hasDisk && disk == ServerStep.Disk.OLD) {
                 copyDirectory(getSavedDisk(nodeId), nodeDirectory);
             }
             startNode(nodeId);
@@ -136,7 +138,7 @@ public final class FaultyCluster implements AutoCloseable {
             network.healLinks();
         }
         resumeNodes(getPausedNodeIds());
-        for (String nodeId : config.getNodeIds()) {
+        for (String nodeId : NodeProcesses.listProcessIds(config)) {
             if (processes.findProcess(nodeId).isEmpty()) {
                 startNode(nodeId);
             }
@@ -146,7 +148,7 @@ public final class FaultyCluster implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         isClosed = true;
-        processes.killNodes(config.getNodeIds());
+        processes.killNodes(NodeProcesses.listProcessIds(config));
         if (network != null) {
             network.close();
         }

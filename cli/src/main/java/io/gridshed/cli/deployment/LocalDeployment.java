@@ -1,6 +1,7 @@
 package io.gridshed.cli.deployment;
 
 import io.gridshed.cli.process.ClusterMonitor;
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.NodeConfig;
@@ -11,6 +12,7 @@ import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.runner.Deployment;
+import io.gridshed.simulator.runner.ScenarioConnectors;
 import io.gridshed.simulator.runner.ScenarioSettings;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
@@ -52,7 +54,9 @@ public final class LocalDeployment implements Deployment {
                 scenario.cluster().nodesPerRegion(),
                 scenario.cluster().nonVotersPerRegion(),
                 scenario.telemetry().intervalSeconds());
-        ClusterConfig config = ScenarioSettings.applySettings(scenario, layout.createLocalConfig(basePort));
+        var connectors = new ScenarioConnectors(scenario);
+        ClusterConfig config = connectors.addConnectors(
+                ScenarioSettings.applySettings(scenario, layout.createLocalConfig(basePort, connectors.countPorts())));
         boolean isProxied = needsProxies(scenario);
         if (isProxied) {
             config = ServerNetwork.assignHostNames(config);
@@ -119,7 +123,7 @@ public final class LocalDeployment implements Deployment {
     }
 
     private void startNodes(Scenario scenario, Consumer<String> progressListener) throws IOException {
-        List<String> nodeIds = cluster.getConfig().getNodeIds();
+        List<String> nodeIds = NodeProcesses.listProcessIds(cluster.getConfig());
         progressListener.accept("Starting %d server processes in %s"
                 .formatted(nodeIds.size(), directory.configFile().getParent()));
         for (int index = 0; index < nodeIds.size(); index++) {

@@ -3,6 +3,8 @@ package io.gridshed.cli.deployment;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.server.cluster.ClusterLayout;
@@ -72,6 +74,25 @@ public final class ServerNetwork implements AutoCloseable {
         for (int index = 0; index < config.nodes().size(); index++) {
             InetAddress proxyAddress = InetAddress.getByAddress(new byte[] {127, 1, (byte) index, 1});
             network.startProxies(config, config.nodes().get(index), proxyAddress);
+        }
+        List<ConnectorProcessConfig> processes = ConnectorConfig.listRunnableProcesses(config.connectors());
+        for (int index = 0; index < processes.size(); index++) {
+            ConnectorProcessConfig process = processes.get(index);
+            // A connector's process has the delays of a node of its region that shares no zone.
+            var source = new NodeConfig(
+                    process.id(),
+                    process.region(),
+                    NodeConfig.Role.NON_VOTER,
+                    process.id() + HOST_SUFFIX,
+                    process.bindHost(),
+                    process.publicHost(),
+                    process.basePort());
+            for (NodeConfig node : config.nodes()) {
+                long delayNanos = roundTripByNodes.apply(source, node).toNanos() / 2;
+                network.links.put(source.id(), node.id(), new ServerLink(delayNanos));
+                network.links.put(node.id(), source.id(), new ServerLink(delayNanos));
+            }
+            network.startProxies(config, source, InetAddress.getByAddress(new byte[] {127, 2, (byte) index, 1}));
         }
         return network;
     }

@@ -1,7 +1,9 @@
 package io.gridshed.cli.deployment;
 
 import io.gridshed.cli.process.ClusterMonitor;
+import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.http.NodeInfo;
 import io.gridshed.core.format.EnumNames;
@@ -102,10 +104,7 @@ public final class ServerStepRunner {
         List<String> startingNodeIds = new ArrayList<>(nodeIds);
         Polling.waitUntil(Duration.ofSeconds(ServerStep.Restart.MAX_STARTUP_SECONDS), () -> {
             long polledMicros = ReferenceClock.getMicros();
-            List<String> readyNodeIds = monitor.getNodes(startingNodeIds).values().stream()
-                    .filter(NodeInfo::isReady)
-                    .map(NodeInfo::nodeId)
-                    .toList();
+            List<String> readyNodeIds = monitor.listReadyIds(startingNodeIds);
             if (!readyNodeIds.isEmpty()) {
                 recordFault(polledMicros, ServerFaultRecord.SERVER_READY, readyNodeIds, List.of(), null);
                 startingNodeIds.removeAll(readyNodeIds);
@@ -159,10 +158,15 @@ public final class ServerStepRunner {
 
     private List<String> selectNodeIds(ServerSelector selector) {
         List<String> savedNodeIds = selector.subsetOf() == null
-                ? config.getNodeIds()
+                ? NodeProcesses.listProcessIds(config)
                 : Objects.requireNonNull(nodeIdsBySavedName.get(selector.subsetOf()));
         List<String> selected = new ArrayList<>();
         for (String site : selector.site() == null ? config.getSiteNames() : List.of(selector.site())) {
+            if (selector.connector() != null
+                    || (selector.subsetOf() != null && !config.getNodeIds().containsAll(savedNodeIds))) {
+                selected.addAll(selectConnectorProcessIds(selector, site, savedNodeIds));
+                continue;
+            }
             List<String> matching = config.getSiteNodes(site).stream()
                     .filter(createZoneFilter(site, selector.zone()))
                     .map(NodeConfig::id)
@@ -182,6 +186,18 @@ public final class ServerStepRunner {
                     .ifPresent(selected::add);
         }
         return selected;
+    }
+
+    private List<String> selectConnectorProcessIds(ServerSelector selector, String region, List<String> savedIds) {
+        String name = Objects.requireNonNullElse(selector.connector(), ServerSelector.ALL_CONNECTORS);
+        return config.connectors().stream()
+                .filter(connector -> name.equals(ServerSelector.ALL_CONNECTORS) || name.equals(connector.name()))
+                .flatMap(connector -> connector.listProcesses(region).stream()
+                        .skip(selector.role() == ServerSelector.Role.FOLLOWER ? 1 : 0)
+                        .limit(selector.role() == ServerSelector.Role.ALL ? Long.MAX_VALUE : 1))
+                .map(ConnectorProcessConfig::id)
+                .filter(id -> savedIds.contains(id) && (selector.node() == null || id.equals(selector.node())))
+                .toList();
     }
 
     private Predicate<NodeConfig> createZoneFilter(String site, @Nullable String zone) {
@@ -232,7 +248,7 @@ public final class ServerStepRunner {
 
     private List<ServerFaultRecord.Server> describeServers(List<String> nodeIds) {
         return nodeIds.stream()
-                .map(id -> new ServerFaultRecord.Server(id, config.getNode(id).site()))
+                .map(id -> ServerFaultRecord.Server.describeProcess(config, id))
                 .toList();
     }
 

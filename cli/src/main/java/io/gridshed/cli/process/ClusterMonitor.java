@@ -1,5 +1,6 @@
 package io.gridshed.cli.process;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
@@ -29,7 +30,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Asks the nodes of a cluster for their state. Thread-safe. */
 public final class ClusterMonitor implements AutoCloseable {
@@ -39,14 +42,14 @@ public final class ClusterMonitor implements AutoCloseable {
     private static final int LOG_TAIL_BYTES = 2000;
 
     private final ClusterConfig config;
-    private final ClusterDirectory directory;
+    private final Supplier<ConnectorMonitor> connectors;
     private final Map<String, OperatorClient> clients = new LinkedHashMap<>();
 
     private final Map<String, String> failureByNodeId = new ConcurrentHashMap<>();
 
     public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
         this.config = config;
-        this.directory = directory;
+        connectors = Suppliers.memoize(() -> new ConnectorMonitor(directory));
         for (NodeConfig node : config.nodes()) {
             clients.put(node.id(), OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO));
         }
@@ -72,6 +75,19 @@ public final class ClusterMonitor implements AutoCloseable {
         }
     }
 
+    /** Returns those of {@code ids} that name a node or connector process which is ready. */
+    public List<String> listReadyIds(List<String> ids) {
+        return Stream.concat(
+                        getNodes(ids.stream().filter(clients::containsKey).toList()).values().stream()
+                                .filter(NodeInfo::isReady)
+                                .map(NodeInfo::nodeId),
+                        ConnectorConfig.listRunnableProcesses(config.connectors()).stream()
+                                .filter(process -> ids.contains(process.id())
+                                        && connectors.get().isReady(process))
+                                .map(ConnectorProcessConfig::id))
+                .toList();
+    }
+
     /** Returns why the last failed request to a node failed. */
     public String getLastFailure(String nodeId) {
         return failureByNodeId.getOrDefault(nodeId, "");
@@ -89,9 +105,9 @@ public final class ClusterMonitor implements AutoCloseable {
                 progressListener.accept(node.site() + " is ready");
             }
         }
-        var connectors = new ConnectorMonitor(directory);
+
         for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
-            waitForProcess(processes, process.id(), () -> connectors.isReady(process));
+            waitForProcess(processes, process.id(), () -> connectors.get().isReady(process));
             progressListener.accept(process.id() + " is ready");
         }
     }

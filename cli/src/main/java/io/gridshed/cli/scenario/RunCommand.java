@@ -12,6 +12,7 @@ import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.runner.Deployment;
 import io.gridshed.simulator.runner.ExistingDeployment;
 import io.gridshed.simulator.runner.RunResult;
+import io.gridshed.simulator.runner.ScenarioConnectors;
 import io.gridshed.simulator.runner.ScenarioRunner;
 import io.gridshed.simulator.runner.SimulatorWarmUp;
 import io.gridshed.simulator.scenario.ScenarioFiles;
@@ -70,7 +71,7 @@ final class RunCommand implements Callable<Integer> {
             names = "--base-port",
             paramLabel = "N",
             description =
-                    "Use ports from N on: 7 for each node, and 14 for a large fleet's warm-up (default: a free range).")
+                    "Use ports from N on: 7 for each node, 2 for each connector process, and 14 for a large fleet's warm-up (default: a free range).")
     private int basePort;
 
     @Option(
@@ -95,7 +96,9 @@ final class RunCommand implements Callable<Integer> {
         checkShard();
         int warmUpPort = basePort == 0
                 ? 0
-                : basePort + NodePort.COUNT * resolved.scenario().countServers();
+                : basePort
+                        + NodePort.COUNT * resolved.scenario().countServers()
+                        + new ScenarioConnectors(resolved.scenario()).countPorts();
         Checks.checkInput(
                 basePort >= 0 && Math.max(basePort, warmUpPort + 2 * NodePort.COUNT) <= NodeAddress.MAX_PORT,
                 "--base-port=" + basePort + " must leave the ports of all nodes between 1 and " + NodeAddress.MAX_PORT);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.protocol.message.Limits.checkRange;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.PackedRecords;
@@ -59,6 +60,9 @@ public final class RegionInputs {
         Limits.checkIdentifier("substation", device.getSubstation());
         Limits.checkIdentifier("feeder", device.getFeeder());
         Limits.checkIdentifier("program", device.getProgram());
+        Limits.checkIdentifier("connector", device.getConnector());
+        Limits.checkIdentifier("vendor_group", device.getVendorGroup());
+        checkRange("expiry_enforcer", device.getExpiryEnforcer(), 0, ExpiryEnforcer.ALL.size() - 1);
         checkRange("comfort_minimum_tenths", device.getComfortMinimumTenths(), 0, ComfortLimit.MAX_TENTHS);
         checkRange("comfort_maximum_tenths", device.getComfortMaximumTenths(), 0, ComfortLimit.MAX_TENTHS);
     }

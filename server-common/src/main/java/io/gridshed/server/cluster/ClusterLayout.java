@@ -68,13 +68,21 @@ public record ClusterLayout(
 
     /** Returns a configuration on the loopback address from {@code basePort} on, or on free ports if that is 0. */
     public ClusterConfig createLocalConfig(int basePort) throws IOException {
-        return basePort == 0 ? createConfigOnFreePorts() : createConfig(basePort);
+        return createLocalConfig(basePort, 0);
+    }
+
+    /** As {@link #createLocalConfig(int)}. The {@code extraPortCount} ports after a free range are reserved too. */
+    public ClusterConfig createLocalConfig(int basePort, int extraPortCount) throws IOException {
+        int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);
+        return createConfig(
+                basePort == 0
+                        ? FreePorts.reservePorts(nodeCount + Math.ceilDiv(extraPortCount, NodePort.COUNT))
+                        : basePort);
     }
 
     /** Returns a configuration on a random range of ports that are free now, and reserves it. */
     public ClusterConfig createConfigOnFreePorts() throws IOException {
-        int nodeCount = centerNodeCount + regions.size() * (votersPerRegion + nonVotersPerRegion);
-        return createConfig(FreePorts.reservePorts(nodeCount));
+        return createLocalConfig(0);
     }
 
     public static String selectBindHost(String host) {

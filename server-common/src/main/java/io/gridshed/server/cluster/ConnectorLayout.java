@@ -56,8 +56,7 @@ public final class ConnectorLayout {
                 .filter(id -> connector.findProcess(id).isEmpty() && !wasIdUsed.test(id))
                 .limit(processCount)
                 .toList();
-        String bindHost =
-                publicHost.equals(ClusterLayout.LOOPBACK_ADDRESS) ? publicHost : ClusterLayout.WILDCARD_ADDRESS;
+        String bindHost = ClusterLayout.selectBindHost(publicHost);
         for (String id : ids) {
             processes.add(new ConnectorProcessConfig(
                     id, region, bindHost, publicHost, allocatePorts(ConnectorProcessConfig.PORT_COUNT)));

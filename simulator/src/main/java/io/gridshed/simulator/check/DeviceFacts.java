@@ -26,6 +26,7 @@ final class DeviceFacts {
             List<Move> moves,
             String feeder,
             String substation,
+            String transport,
             boolean isExempt,
             boolean isOptedOut) {
         /** Returns when the first move was sent, or {@link RunFacts#NEVER}. */
@@ -51,6 +52,7 @@ final class DeviceFacts {
                                 List.of(),
                                 row.feeder(),
                                 row.substation(),
+                                row.transport(),
                                 row.isExempt(),
                                 row.isOptedOut()))));
         if (attributes.isEmpty()) {
@@ -85,6 +87,7 @@ final class DeviceFacts {
                                         .toList(),
                                 old.feeder(),
                                 old.substation(),
+                                old.transport(),
                                 old.isExempt(),
                                 old.isOptedOut())));
             }

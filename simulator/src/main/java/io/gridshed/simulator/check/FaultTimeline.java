@@ -40,6 +40,7 @@ final class FaultTimeline {
     private final Set<Server> stoppedServers = new HashSet<>();
     private final SetMultimap<String, Server> votersBySite = HashMultimap.create();
     private final Set<String> rebuiltSites = new HashSet<>();
+    private final ConnectorOutages connectorOutages = new ConnectorOutages();
     private final boolean isNodeListComplete;
 
     /** From when each restarted node serves, or {@link RunFacts#NEVER} while the restart rule keeps it waiting. */
@@ -58,10 +59,13 @@ final class FaultTimeline {
         for (RunRecord.Node node : nodes) {
             var server = new Server(node.nodeId(), node.site());
             serversBySite.put(node.site(), server);
-            if (node.isVoter()) {
+            if (Server.isConnectorSite(node.site())) {
+                connectorOutages.addProcess(server);
+            } else if (node.isVoter()) {
                 votersBySite.put(node.site(), server);
             }
         }
+        serversBySite.keySet().removeIf(Server::isConnectorSite);
         records.stream().sorted(comparingLong(ServerFaultRecord::startedMicros)).forEach(this::addRecord);
     }
 
@@ -94,13 +98,14 @@ final class FaultTimeline {
                 && regions.stream().allMatch(region -> canServe(region, fromMicros - RECONNECTION_MICROS, toMicros));
     }
 
-    /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum. */
-    long findEndOfService(List<String> regions, long fromMicros, long durationMicros) {
+    /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum, and a path to the devices of {@code transport}. */
+    long findEndOfService(List<String> regions, String transport, long fromMicros, long durationMicros) {
         if (fromMicros == RunFacts.NEVER) {
             return RunFacts.NEVER;
         }
         RangeSet<Long> periods = TreeRangeSet.create(List.of(Range.closedOpen(fromMicros, RunFacts.NEVER)));
         regions.forEach(region -> periods.removeAll(getOutagePeriods(region)));
+        regions.forEach(region -> periods.removeAll(connectorOutages.getPeriods(transport, region)));
         return periods.asRanges().stream()
                 .filter(period -> period.upperEndpoint() - period.lowerEndpoint() >= durationMicros)
                 .mapToLong(period -> period.lowerEndpoint() + durationMicros)
@@ -126,6 +131,12 @@ final class FaultTimeline {
             case ServerStep.HEAL_LINK -> blockedLinks.removeAll(listLinks(record));
             default -> {}
         }
+        connectorOutages.addRecord(
+                record,
+                process -> stoppedServers.contains(process)
+                        || blockedLinks.stream()
+                                .anyMatch(link -> link.source().equals(process)
+                                        || link.destination().equals(process)));
         if (!blockedLinks.isEmpty()) {
             partitionPeriods.add(Range.atLeast(record.startedMicros()));
         } else if (wasPartitioned) {

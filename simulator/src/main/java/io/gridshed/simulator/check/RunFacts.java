@@ -91,7 +91,10 @@ final class RunFacts {
      */
     long findReleaseDeadline(List<String> regions, int device, long acknowledgedMicros) {
         return faults.findEndOfService(
-                regions, Math.max(acknowledgedMicros, deviceStates.onlineSinceMicros[device]), RELEASE_TIMEOUT_MICROS);
+                regions,
+                devices.getAttributes(device).transport(),
+                Math.max(acknowledgedMicros, deviceStates.onlineSinceMicros[device]),
+                RELEASE_TIMEOUT_MICROS);
     }
 
     /** Returns whether the history ends before the deadline of a release, although the device was reachable until then. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param site {@code center} or a region; {@code region} is a synonym
  * @param zone a zone's name, or {@link #LEADER_ZONE}
  * @param role the node's role in its site's control log when the step runs
+ * @param connector a connector's name, or {@link #ALL_CONNECTORS}. Its processes are selected in place of nodes: with the role {@code
+ *     leader} the first of each region, and with {@code follower} the second.
  * @param node a node identifier, such as {@code north-2}
  * @param subsetOf the {@code save_as} name of an earlier step
  */
@@ -22,7 +24,10 @@ public record ServerSelector(
         @Nullable String zone,
         Role role,
         @Nullable String node,
-        @Nullable String subsetOf) {
+        @Nullable String subsetOf,
+        @Nullable String connector) {
+    public static final String ALL_CONNECTORS = "all";
+
     /** Selects the zone of each site's leader when the step runs. */
     public static final String LEADER_ZONE = "leader";
 
@@ -35,6 +40,8 @@ public record ServerSelector(
 
     public ServerSelector {
         checkArgument(region == null || site == null, "region=%s and site=%s exclude each other", region, site);
+        checkArgument(
+                connector == null || zone == null, "connector=%s and zone=%s exclude each other", connector, zone);
         site = site == null ? region : site;
         region = null;
         role = requireNonNullElse(role, Role.ALL);
@@ -44,9 +51,9 @@ public record ServerSelector(
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static ServerSelector ofName(String name) {
         return switch (name) {
-            case ClusterConfig.CENTER -> new ServerSelector(null, name, null, Role.ALL, null, null);
-            case "all" -> new ServerSelector(null, null, null, Role.ALL, null, null);
-            default -> new ServerSelector(null, null, null, Role.ALL, null, name);
+            case ClusterConfig.CENTER -> new ServerSelector(null, name, null, Role.ALL, null, null, null);
+            case "all" -> new ServerSelector(null, null, null, Role.ALL, null, null, null);
+            default -> new ServerSelector(null, null, null, Role.ALL, null, name, null);
         };
     }
 }

@@ -23,7 +23,10 @@ public interface Fleet extends Closeable {
      *
      * @return the last progress, which tells whether the fleet is ready
      */
-    FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener) throws InterruptedException;
+    default FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener)
+            throws InterruptedException {
+        return ReadinessWait.awaitReady(this, stallTimeout, listener);
+    }
 
     FleetProgress getProgress();
 

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.fleet;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Locale;
 
 /**
@@ -14,6 +15,7 @@ public record FleetProgress(int runningCount, int connectedCount, int historyUpl
     private static final double MAX_TAIL_FRACTION = 0.002;
 
     /** Returns whether enough devices have finished for a run to start. The others keep trying. */
+    @JsonIgnore
     public boolean isReady() {
         return getFinishedCount() >= MIN_READY_FRACTION * runningCount;
     }

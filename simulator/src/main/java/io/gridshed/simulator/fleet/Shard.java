@@ -1,14 +1,25 @@
 package io.gridshed.simulator.fleet;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Preconditions;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.settings.Transport;
 
-/** One of {@code count} disjoint parts of a fleet, numbered from 0. A home's devices are in one shard. */
-public record Shard(int index, int count) {
+/**
+ * One of {@code count} disjoint parts of a fleet, numbered from 0. A home's devices are in one shard.
+ *
+ * @param processCount the processes that run the shard. If there are several, the first gets the devices without a TCP connection.
+ */
+public record Shard(int index, int count, int processIndex, int processCount) {
     public static final Shard WHOLE_FLEET = new Shard(0, 1);
 
     public Shard {
         Preconditions.checkArgument(
                 index >= 0 && index < count, "shard=%s/%s is not I/N with 0 <= I < N", index, count);
+    }
+
+    public Shard(int index, int count) {
+        this(index, count, 0, 1);
     }
 
     /** Parses {@code I/N}. */
@@ -22,5 +33,23 @@ public record Shard(int index, int count) {
 
     public boolean containsHome(int home) {
         return home % count == index;
+    }
+
+    public boolean containsDevice(Population population, int device) {
+        int home = population.getHome(device);
+        if (!containsHome(home) || processCount == 1) {
+            return containsHome(home);
+        }
+        Transport transport = population.getTransport(device);
+        return processIndex
+                == (transport == Transport.MQTT || transport == Transport.OCPP
+                        ? 1 + home / count % (processCount - 1)
+                        : 0);
+    }
+
+    /** Returns the number of this process among those of all shards. */
+    @JsonIgnore
+    public int getProcessNumber() {
+        return index + count * processIndex;
     }
 }

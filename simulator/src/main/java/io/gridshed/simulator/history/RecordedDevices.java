@@ -11,6 +11,7 @@ import java.util.List;
 public final class RecordedDevices {
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final List<String> linkClasses = new ArrayList<>();
+    private final List<String> transports = new ArrayList<>();
 
     public RecordedDevices(HistoryReader history) {
         Interner<String> interner = Interners.newStrongInterner();
@@ -21,6 +22,7 @@ public final class RecordedDevices {
                         "devices.csv: device_id=" + row.deviceId() + " is repeated or too long");
             }
             linkClasses.add(interner.intern(row.linkClass()));
+            transports.add(interner.intern(row.transport()));
         });
     }
 
@@ -30,6 +32,10 @@ public final class RecordedDevices {
 
     public String getLinkClass(int index) {
         return linkClasses.get(index);
+    }
+
+    public String getTransport(int index) {
+        return transports.get(index);
     }
 
     /** Returns the index of {@code deviceId}, or throws if {@code devices.csv} lacks it. */

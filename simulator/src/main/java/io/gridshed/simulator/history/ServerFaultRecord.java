@@ -1,6 +1,8 @@
 package io.gridshed.simulator.history;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,26 @@ public record ServerFaultRecord(
     /** The {@code action} that records a rebuild or a restore of the site of {@code servers}. */
     public static final String REBUILD_CELL = "rebuild_cell";
 
-    /** @param site a region's name, or {@code center} */
-    public record Server(String nodeId, String site) {}
+    /** @param site a region's name, {@code center}, or {@code KIND@REGION} for a connector process */
+    public record Server(String nodeId, String site) {
+        public static Server describeProcess(ClusterConfig config, String id) {
+            if (config.getNodeIds().contains(id)) {
+                return new Server(id, config.getNode(id).site());
+            }
+            ConnectorConfig connector = ConnectorConfig.getByProcess(config.connectors(), id);
+            return new Server(
+                    id,
+                    formatConnectorSite(
+                            connector.kind(),
+                            connector.findProcess(id).orElseThrow().region()));
+        }
+
+        public static String formatConnectorSite(String kind, String region) {
+            return kind + "@" + region;
+        }
+
+        public static boolean isConnectorSite(String site) {
+            return site.contains("@");
+        }
+    }
 }

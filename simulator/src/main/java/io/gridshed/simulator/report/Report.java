@@ -80,10 +80,12 @@ public record Report(
             @Nullable Integer notReleasedCount,
             Map<String, Reach> regions,
             Map<String, Reach> linkClasses,
+            Map<String, Reach> transports,
+            @JsonProperty("reach_p95_s_by_transport") Map<String, Double> reachP95SecondsByTransport,
             @Nullable PowerReturn fromPowerReturn,
             Cost.Step cost) {}
 
-    /** The reach of a step among the devices of one region or link class. */
+    /** The reach of a step among the devices of one region, link class or transport. */
     @JsonInclude(JsonInclude.Include.ALWAYS)
     public record Reach(
             int selectedCount,

@@ -1,11 +1,13 @@
 package io.gridshed.simulator.report;
 
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.FormatMethod;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the times and costs of a {@link Report} for a terminal. A figure without a sample prints as NaN. */
@@ -50,16 +52,16 @@ public final class ReportText {
                 toNumber(step.cost().serverMicrosPerCommand()),
                 toNumber(step.cost().simulatorMicrosPerCommand()),
                 100 * toNumber(step.confirmedFractionAt60Seconds()));
-        if (step.linkClasses().size() > 1) {
-            step.linkClasses()
-                    .forEach((name, reach) -> addLine(
-                            "  %-15s %,9d %14.2f %6.2f %6.2f %78.2f%%",
-                            name,
-                            reach.selectedCount(),
-                            toNumber(reach.p50Seconds()),
-                            toNumber(reach.p95Seconds()),
-                            toNumber(reach.p99Seconds()),
-                            100 * toNumber(reach.confirmedFractionAt60Seconds())));
+        for (Map<String, Report.Reach> groups :
+                Iterables.filter(List.of(step.linkClasses(), step.transports()), map -> map.size() > 1)) {
+            groups.forEach((name, reach) -> addLine(
+                    "  %-15s %,9d %14.2f %6.2f %6.2f %78.2f%%",
+                    name,
+                    reach.selectedCount(),
+                    toNumber(reach.p50Seconds()),
+                    toNumber(reach.p95Seconds()),
+                    toNumber(reach.p99Seconds()),
+                    100 * toNumber(reach.confirmedFractionAt60Seconds())));
         }
         Report.PowerReturn power = step.fromPowerReturn();
         if (power != null) {

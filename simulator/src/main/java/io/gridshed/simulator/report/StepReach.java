@@ -94,6 +94,7 @@ final class StepReach {
         var fleetSamples = new ReachSamples();
         Map<String, ReachSamples> regionSamples = new HashMap<>();
         Map<String, ReachSamples> linkSamples = new HashMap<>();
+        Map<String, ReachSamples> transportSamples = new HashMap<>();
         Map<String, ReachSamples> regionAppliedSamples = new HashMap<>();
         Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
         for (Int2ObjectMap.Entry<Target> entry : targets.int2ObjectEntrySet()) {
@@ -114,11 +115,19 @@ final class StepReach {
             regionAppliedSamples
                     .computeIfAbsent(target.round.region(), _ -> new ReachSamples())
                     .addDevice(computeLatencySeconds(target.appliedMicros), isOnline);
+            transportSamples
+                    .computeIfAbsent(context.devices().getTransport(entry.getIntKey()), _ -> new ReachSamples())
+                    .addDevice(seconds, isOnline);
             linkSamples
                     .computeIfAbsent(context.devices().getLinkClass(entry.getIntKey()), _ -> new ReachSamples())
                     .addDevice(seconds, isOnline);
         }
         linkSamples.remove("");
+        transportSamples.remove("");
+        Map<String, Report.Reach> transports =
+                new TreeMap<>(Maps.transformValues(transportSamples, ReachSamples::buildReach));
+        Map<String, Double> p95SecondsByTransport = new TreeMap<>();
+        transports.forEach((name, reach) -> p95SecondsByTransport.compute(name, (_, _) -> reach.p95Seconds()));
         Report.Reach fleet = fleetSamples.buildReach();
         Map<String, Report.Reach> regions =
                 new TreeMap<>(Maps.transformValues(regionSamples, ReachSamples::buildReach));
@@ -152,6 +161,8 @@ final class StepReach {
                         : null,
                 regions,
                 new TreeMap<>(Maps.transformValues(linkSamples, ReachSamples::buildReach)),
+                transports,
+                p95SecondsByTransport,
                 firstAppliedSeconds == null || worstP95Seconds == null || worstP99Seconds == null
                         ? null
                         : findPowerReturn(context, firstAppliedSeconds, worstP95Seconds, worstP99Seconds),

@@ -9,6 +9,7 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;
@@ -16,6 +17,7 @@ import io.gridshed.simulator.fleet.FleetProgress;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.SimulatedFleet;
 import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.settings.ConnectionCounts;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.ReferenceClock;
@@ -27,9 +29,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * with a common start time. Shard 0 also enrolls the fleet and acts as the operator.
  */
 public final class ScenarioRunner {
+    static final String SCENARIO_FILE = "scenario.yaml";
+
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration ENROLLMENT_TIMEOUT = Duration.ofMinutes(30);
     private static final double PROGRESS_LINES_PER_SECOND = 0.2;
@@ -64,7 +70,7 @@ public final class ScenarioRunner {
                 throw new InvalidInputException("The output directory " + outputDirectory + " is not empty");
             }
         }
-        Mappers.YAML.writeValue(outputDirectory.resolve("scenario.yaml").toFile(), resolved.document());
+        Mappers.YAML.writeValue(outputDirectory.resolve(SCENARIO_FILE).toFile(), resolved.document());
         return ClusterDirectory.locateCluster(outputDirectory.resolve("cluster"));
     }
 
@@ -72,17 +78,22 @@ public final class ScenarioRunner {
     public void recordHistory(Path outputDirectory, Supplier<@Nullable Instant> startTimeSupplier)
             throws IOException, InterruptedException {
         boolean isOperator = shard.index() == 0;
+        int processCount = new ConnectionCounts(population.getDefinition())
+                .countFleetProcesses(shard.count(), ConnectionBudget.readOpenFileLimit());
+        List<Shard> parts = IntStream.range(0, processCount)
+                .mapToObj(index -> new Shard(shard.index(), shard.count(), index, processCount))
+                .toList();
         try (HistoryWriter history = isOperator
                         ? HistoryWriter.createWriter(outputDirectory)
                         : HistoryWriter.createForShard(outputDirectory, shard.index());
-                Fleet fleet = startFleet(isOperator, history)) {
+                Fleet fleet = startProcesses(parts, prepareCredentials(isOperator), history, outputDirectory)) {
             waitUntilReady(fleet);
             RunLog log = new RunLog(progressListener);
             Deployment.ServerStepExecutor serverSteps =
                     deployment.prepareTimeline(scenario, history, log::printProgress);
             log.setStartMicros(getStartMicros(startTimeSupplier.get()));
-            try (var run =
-                    new TimelineRun(scenario, deployment.getDirectory(), fleet, history, log, serverSteps, shard)) {
+            try (var run = new TimelineRun(
+                    scenario, deployment.getDirectory(), fleet, history, log, serverSteps, parts.getFirst())) {
                 run.runTimeline();
                 if (isOperator) {
                     deployment.recoverCluster().forEach(log::addViolation);
@@ -93,8 +104,29 @@ public final class ScenarioRunner {
         }
     }
 
-    /** Starts this shard's devices, with credentials from the operator API. */
+    /** Starts this shard's devices in this process, with credentials from the operator API. */
     public Fleet startFleet(boolean shouldEnroll, HistoryWriter history) throws IOException {
+        return startLocalFleet(
+                scenario, population, shard, deployment.getDirectory(), prepareCredentials(shouldEnroll), history);
+    }
+
+    private Fleet startProcesses(List<Shard> parts, Path credentialsFile, HistoryWriter history, Path outputDirectory)
+            throws IOException {
+        ClusterDirectory directory = deployment.getDirectory();
+        if (parts.size() > 1) {
+            progressListener.accept(
+                    "Running the fleet in " + parts.size() + " processes, because of the open-file limit");
+        }
+        return MultiProcessFleet.startWorkers(
+                startLocalFleet(scenario, population, parts.getFirst(), directory, credentialsFile, history),
+                parts.stream()
+                        .skip(1)
+                        .map(part ->
+                                new FleetWorker.Options(outputDirectory, directory.configFile(), credentialsFile, part))
+                        .toList());
+    }
+
+    private Path prepareCredentials(boolean shouldEnroll) throws IOException {
         ClusterDirectory directory = deployment.getDirectory();
         Path workDirectory = Files.createDirectories(directory.resolvePath("fleet"));
         Path credentialsFile;
@@ -110,6 +142,17 @@ public final class ScenarioRunner {
             progressListener.accept("Exporting device credentials");
             credentialsFile = Enrollment.exportCredentials(population, shard, center, workDirectory);
         }
+        return credentialsFile;
+    }
+
+    static Fleet startLocalFleet(
+            Scenario scenario,
+            Population population,
+            Shard shard,
+            ClusterDirectory directory,
+            Path credentialsFile,
+            HistoryWriter history)
+            throws IOException {
         return SimulatedFleet.startFleet(new FleetOptions(
                 population,
                 shard,

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.runner;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Futures;
@@ -90,7 +91,9 @@ public final class SimulatorWarmUp {
 
     /** Keeps the load model and the device types, which select the code that a command runs. */
     static ScenarioFiles.Resolved createScenario(ScenarioFiles.Resolved measured) {
-        return ScenarioFiles.resolveScenario(
-                measured.document().deepCopy(), new ScenarioFiles.Overrides(null, null, VALUES_BY_KEY));
+        ObjectNode document = measured.document().deepCopy();
+        document.findParents("transports").forEach(type -> ((ObjectNode) type).remove("transports"));
+        document.withObjectProperty("fleet").remove("vendor_clouds");
+        return ScenarioFiles.resolveScenario(document, new ScenarioFiles.Overrides(null, null, VALUES_BY_KEY));
     }
 }

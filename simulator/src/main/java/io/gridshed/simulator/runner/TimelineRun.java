@@ -2,6 +2,7 @@ package io.gridshed.simulator.runner;
 
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerStep;
@@ -11,6 +12,7 @@ import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.RunRecord;
+import io.gridshed.simulator.history.ServerFaultRecord;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
 import io.gridshed.simulator.scenario.Timeline;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One pass through a scenario's timeline, on a cluster and a fleet that are ready. */
 final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
@@ -75,11 +78,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
                         log.getStartMicros(),
                         scenario.durationSeconds(),
                         scenario.telemetry().intervalSeconds(),
-                        shard.count(),
+                        shard.count() * shard.processCount(),
                         scenario.promises().stream().map(Promise::name).toList(),
-                        directory.readConfig().nodes().stream()
-                                .map(RunRecord.Node::fromConfig)
-                                .toList()));
+                        listServers(directory.readConfig())));
         Timeline.sleepUntil(log.getStartMicros());
         fleet.startTimeline();
         try (fleet;
@@ -95,6 +96,18 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             }
             new Timeline(scenario, log.getStartMicros(), this).runSteps();
         }
+    }
+
+    private static List<RunRecord.Node> listServers(ClusterConfig config) {
+        return Stream.concat(
+                        config.nodes().stream().map(RunRecord.Node::fromConfig),
+                        ConnectorConfig.listProcessIds(config.connectors()).stream()
+                                .map(id -> new RunRecord.Node(
+                                        id,
+                                        ServerFaultRecord.Server.describeProcess(config, id)
+                                                .site(),
+                                        /* isVoter= */ false)))
+                .toList();
     }
 
     /** Records the rounds and results of every event. Every site must be reachable. */

@@ -1,0 +1,53 @@
+package io.gridshed.simulator.check;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.history.ServerFaultRecord;
+import io.gridshed.simulator.history.ServerFaultRecord.Server;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** When the devices of each connector may have had no path to their cell. */
+final class ConnectorOutages {
+    private final SetMultimap<String, Server> processesBySite = HashMultimap.create();
+    private final Set<Server> startingProcesses = new HashSet<>();
+    private final Map<String, RangeSet<Long>> periodsBySite = new HashMap<>();
+
+    void addProcess(Server process) {
+        processesBySite.put(process.site(), process);
+    }
+
+    RangeSet<Long> getPeriods(String transport, String region) {
+        return periodsBySite.getOrDefault(Server.formatConnectorSite(transport, region), TreeRangeSet.create());
+    }
+
+    /** @param isImpaired whether, after {@code record}, a process is stopped or has a blocked link */
+    void addRecord(ServerFaultRecord record, Predicate<Server> isImpaired) {
+        if (record.action().equals(ServerStep.RESTART)) {
+            startingProcesses.addAll(record.servers());
+        } else if (record.action().equals(ServerFaultRecord.SERVER_READY)) {
+            record.servers().forEach(startingProcesses::remove);
+        }
+        Predicate<Server> isDown = isImpaired.or(startingProcesses::contains);
+        processesBySite.asMap().forEach((site, processes) -> {
+            // An MQTT device finds a working process by itself. Other equipment stays with the one that it has.
+            boolean hasOutage = site.startsWith(Server.formatConnectorSite(ConnectorConfig.MQTT_KIND, ""))
+                    ? processes.stream().allMatch(isDown)
+                    : processes.stream().anyMatch(isDown);
+            RangeSet<Long> periods = periodsBySite.computeIfAbsent(site, _ -> TreeRangeSet.create());
+            if (hasOutage) {
+                periods.add(Range.atLeast(record.startedMicros()));
+            } else {
+                periods.remove(Range.atLeast(record.completedMicros()));
+            }
+        });
+    }
+}

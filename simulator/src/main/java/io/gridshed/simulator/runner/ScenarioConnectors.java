@@ -1,0 +1,70 @@
+package io.gridshed.simulator.runner;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.config.ConnectorProcessConfig;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.gridshed.server.cluster.ConnectorLayout;
+import io.gridshed.server.node.ConnectionBudget;
+import io.gridshed.simulator.fault.ServerSelector;
+import io.gridshed.simulator.fleet.settings.ConnectionCounts;
+import io.gridshed.simulator.fleet.settings.Transport;
+import io.gridshed.simulator.scenario.Scenario;
+import io.gridshed.simulator.scenario.Step;
+import java.util.List;
+
+/** The connectors that a scenario's transports imply. */
+public record ScenarioConnectors(Scenario scenario) {
+    private static final List<Transport> CONNECTION_TRANSPORTS = List.of(Transport.MQTT, Transport.OCPP);
+
+    /** Returns the number of ports that {@link #addConnectors} takes. */
+    public int countPorts() {
+        return ConnectorProcessConfig.PORT_COUNT
+                * CONNECTION_TRANSPORTS.stream().mapToInt(this::countProcesses).sum();
+    }
+
+    /** Returns {@code config} with the connectors on the loopback address, at the ports after those of its nodes. */
+    public ClusterConfig addConnectors(ClusterConfig config) {
+        var layout = new ConnectorLayout(config, ClusterLayout.LOOPBACK_ADDRESS, /* basePort= */ null);
+        for (Transport transport : CONNECTION_TRANSPORTS) {
+            if (countProcesses(transport) > 0) {
+                String name = transport.getExternalName();
+                layout.putConnector(new ConnectorConfig(name, name, Mappers.JSON.createObjectNode(), List.of()));
+                scenario.getRegions()
+                        .forEach(region ->
+                                layout.addProcesses(name, region, countProcesses(transport, region), _ -> false));
+            }
+        }
+        checkSelectors(Lists.transform(layout.getConfig().connectors(), ConnectorConfig::name));
+        return layout.getConfig();
+    }
+
+    private void checkSelectors(List<String> names) {
+        for (Step step : scenario.timeline()) {
+            for (JsonNode name : step.source().findValues("connector")) {
+                Checks.checkInput(
+                        names.contains(name.asText())
+                                || (name.asText().equals(ServerSelector.ALL_CONNECTORS) && !names.isEmpty()),
+                        "The step with at_s=%s names connector=%s, but the scenario's transports give %s"
+                                .formatted(step.atSeconds(), name.asText(), names));
+            }
+        }
+    }
+
+    private int countProcesses(Transport transport) {
+        return scenario.getRegions().stream()
+                .mapToInt(region -> countProcesses(transport, region))
+                .sum();
+    }
+
+    /** A replicated cell gets a spare process. */
+    private int countProcesses(Transport transport, String region) {
+        int requiredCount = new ConnectionCounts(scenario.getFleetDefinition())
+                .countConnectorProcesses(transport, region, ConnectionBudget.readOpenFileLimit());
+        return requiredCount > 0 && scenario.cluster().nodesPerRegion() > 1 ? requiredCount + 1 : requiredCount;
+    }
+}
