@@ -19,6 +19,9 @@ record DeviceReports(
         IntPredicate isReplica,
         long nowMillis,
         long timeoutMillis) {
+    /** By default 16.5 s, which spans the 12.5 s between the keepalives of two sessions, and one repetition. */
+    private static final double RECENT_TIMEOUT_FRACTION = 0.275;
+
     /** Returns whether the node would know of a recent message of the device. */
     boolean isCovered(int deviceIndex) {
         return isReplica.test(deviceIndex) || nowMillis - observations.getLastHeardMillis(deviceIndex) <= timeoutMillis;
@@ -26,13 +29,20 @@ record DeviceReports(
 
     /** Returns whether the device has missed a keepalive. The timeout spans two of them, with their repetitions. */
     boolean isSilent(int deviceIndex) {
+        return isOverdue(deviceIndex, getHeardMillis(deviceIndex) + timeoutMillis / 2);
+    }
+
+    boolean isHeardRecently(int deviceIndex) {
+        return nowMillis - getHeardMillis(deviceIndex) <= RECENT_TIMEOUT_FRACTION * timeoutMillis;
+    }
+
+    private long getHeardMillis(int deviceIndex) {
         long measurement = observations.getMeasurement(deviceIndex);
-        long heardMillis = Math.max(
+        return Math.max(
                 observations.getLastHeardMillis(deviceIndex),
                 measurement == PowerMeasurement.UNKNOWN
                         ? DeviceObservations.NONE
                         : PowerMeasurement.getTimeMillis(measurement));
-        return isOverdue(deviceIndex, heardMillis + timeoutMillis / 2);
     }
 
     /**

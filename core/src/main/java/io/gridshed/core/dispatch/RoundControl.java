@@ -32,6 +32,7 @@ final class RoundControl {
     private final DispatchSettings settings;
     private final long nowMillis;
     private final double targetWatts;
+    private final double lostFraction;
     private final CommandedLoad load;
     private final RoundDecision decision;
     private final ControllerState.Builder controllerState;
@@ -78,6 +79,9 @@ final class RoundControl {
                 .setControlCount((int) samples.stream()
                         .mapToLong(sample -> sample.controlPower.getCount())
                         .sum());
+        var contacts = MissedContacts.fromSamples(samples);
+        contacts.describeContacts(measurement);
+        lostFraction = contacts.estimateLostFraction(event, nowMillis, settings);
         if (targetWatts == 0) {
             decision.releaseFraction(1);
         } else if (load.getAssignedWatts() > LIMIT_RELEASE_RATIO * releaseLimitWatts) {
@@ -145,6 +149,8 @@ final class RoundControl {
                 .setStandardErrorWatts(controller.getStandardErrorWatts())
                 .setUnobservedWatts(controller.getUnreportedWatts()
                         + computeHiddenWatts()
+                        + lostFraction
+                                * Math.max(0, shedWatts + inputs.settling().reboundWatts())
                         + OpenLoopStrata.computeMarginWatts(inputs.samples())
                         + silentWatts)
                 .setCapacityWatts(capacityWatts)
@@ -171,8 +177,11 @@ final class RoundControl {
             headroomWatts +=
                     RoaringBitmap.andCardinality(sample.overdueDevices, inputs.withdrawn()) * load.getDeviceWatts(i, 0);
         }
-        double correctionWatts =
-                controller.getCorrectionWatts(targetWatts - decision.getAdjustmentWatts(), inputs.eventHours());
+        // Later rounds replace the part of a rotation that takes effect later. Replacing it now would overshoot in
+        // every round.
+        double distantWatts = decision.getRotatingWatts(inputs.settling()::getDistantReleaseFraction);
+        double correctionWatts = controller.getCorrectionWatts(
+                targetWatts - decision.getAdjustmentWatts() - distantWatts, inputs.eventHours());
         if (correctionWatts < 0) {
             decision.releaseWatts(-correctionWatts);
         }
@@ -237,7 +246,7 @@ final class RoundControl {
         if (inputs.hasDeadMeters()) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEAD_METERS);
         }
-        if (measurement.getSilentFraction() > SILENT_ALARM_FRACTION) {
+        if (measurement.getSilentFraction() + lostFraction > SILENT_ALARM_FRACTION) {
             measurement.addAlarms(DispatchAlarm.DISPATCH_ALARM_DEVICES_SILENT);
         }
         if (!measurement.hasShedWatts()) {

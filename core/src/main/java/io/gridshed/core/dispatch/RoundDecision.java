@@ -1,7 +1,10 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.protocol.message.DeviceType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Collects the additions and releases of one round, and their expected effect. */
@@ -94,6 +97,15 @@ final class RoundDecision {
             watts -= (releaseCounts[i] + pools.countRotating(i)) * getReleaseWatts(i);
         }
         return watts;
+    }
+
+    /** Returns the loss of shed from this round's rotation, with each device type weighted by {@code getFraction}. */
+    double getRotatingWatts(ToDoubleFunction<DeviceType> getFraction) {
+        return IntStream.range(0, releaseCounts.length)
+                .mapToDouble(i -> pools.countRotating(i)
+                        * getReleaseWatts(i)
+                        * getFraction.applyAsDouble(pools.strata().getDeviceType(i)))
+                .sum();
     }
 
     /** Returns the expected shed of the additions that are among {@code devices}. */

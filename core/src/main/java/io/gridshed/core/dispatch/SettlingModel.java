@@ -8,7 +8,9 @@ import io.gridshed.core.dispatch.proto.TypeSettling;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * One round's prediction of the commands that devices have confirmed, but whose effect they have not fully reported.
@@ -27,13 +29,23 @@ final class SettlingModel {
      * @param residualWatts the shed of released devices, which ends without a further command, however late
      * @param reboundWatts what the released devices of the other types draw above their controls
      * @param delaySeconds the mean time from an addition to the report of its effect
+     * @param distantReleaseFractions the share of a release's effect that follows that of an addition in the same round
      */
     record Forecast(
-            Pending additions, Pending releases, double residualWatts, double reboundWatts, double delaySeconds) {
-        static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0, 0);
+            Pending additions,
+            Pending releases,
+            double residualWatts,
+            double reboundWatts,
+            double delaySeconds,
+            Map<DeviceType, Double> distantReleaseFractions) {
+        static final Forecast SETTLED = new Forecast(Pending.NONE, Pending.NONE, 0, 0, 0, Map.of());
+
+        double getDistantReleaseFraction(DeviceType type) {
+            return distantReleaseFractions.getOrDefault(type, 0.0);
+        }
     }
 
-    private record TypeCommands(SettlingCohorts cohorts, SettlingCurve curve) {}
+    private record TypeCommands(DeviceType type, SettlingCohorts cohorts, SettlingCurve curve) {}
 
     private final EventDesign design;
     private final Strata strata;
@@ -106,7 +118,13 @@ final class SettlingModel {
                 sumPending(releases, horizonSteps),
                 residualWatts,
                 reboundWatts,
-                delaySeconds);
+                delaySeconds,
+                releases.stream()
+                        .collect(Collectors.toMap(
+                                TypeCommands::type,
+                                type -> 1
+                                        - type.curve()
+                                                .getSettledFraction((horizonSteps - 1) * SettlingCurve.STEP_MILLIS))));
     }
 
     private static Pending sumPending(List<TypeCommands> commands, int horizonSteps) {
@@ -126,7 +144,7 @@ final class SettlingModel {
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / ADDITION_MEMORY_HOURS));
         var curve = SettlingCurve.fromAdditions(updated, priorRatio, responseTimeoutMillis);
-        additions.add(new TypeCommands(cohorts, curve));
+        additions.add(new TypeCommands(strata.getDeviceType(stratumIndexes[0]), cohorts, curve));
         for (int i : stratumIndexes) {
             responses[i] = StratumResponse.createResponse(
                     design.getStrata(i),
@@ -157,7 +175,7 @@ final class SettlingModel {
         }
         SettlingSamples updated = cohorts.accumulateSamples(previous, Math.exp(-roundHours / RELEASE_MEMORY_HOURS));
         var curve = SettlingCurve.fromReleases(updated, responseTimeoutMillis);
-        releases.add(new TypeCommands(cohorts, curve));
+        releases.add(new TypeCommands(strata.getDeviceType(stratumIndexes[0]), cohorts, curve));
         residualWatts += Math.max(0, releasedShedWatts);
         reboundWatts += Math.max(0, -releasedShedWatts);
         for (int i : stratumIndexes) {

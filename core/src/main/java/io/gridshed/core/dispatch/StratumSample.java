@@ -57,6 +57,11 @@ final class StratumSample {
     /** Devices that hold a lease but are silent. Each may have lost its link and go on shedding, or have rebooted. */
     int silentCount;
 
+    /** See {@link MissedContacts}. */
+    int expectedContactCount;
+
+    int recentContactCount;
+
     /** Unreachable devices whose lease ends before the next round. */
     int expiringCount;
 
@@ -116,6 +121,8 @@ final class StratumSample {
         delayedCount += other.getDelayedCount();
         expiringCount += other.getExpiringCount();
         silentCount += other.getSilentCount();
+        expectedContactCount += other.getExpectedContactCount();
+        recentContactCount += other.getRecentContactCount();
         memberCount += other.getMemberCount();
         coveredTreatedCount += other.getCoveredTreatedCount();
         uncoveredTreatedCount += other.getUncoveredTreatedCount();
@@ -144,6 +151,8 @@ final class StratumSample {
                 .setDelayedCount(delayedCount)
                 .setExpiringCount(expiringCount)
                 .setSilentCount(silentCount)
+                .setExpectedContactCount(expectedContactCount)
+                .setRecentContactCount(recentContactCount)
                 .setMemberCount(memberCount)
                 .setCoveredTreatedCount(coveredTreatedCount)
                 .setUncoveredTreatedCount(uncoveredTreatedCount)

@@ -80,6 +80,7 @@ final class StratumSampler {
             if (isRecent) {
                 sample.curtailedCount++;
                 countIfSilent(deviceIndex);
+                countContact(deviceIndex, ageMillis);
                 sample.curtailed.addReport(ageMillis, readPowerWatts(measurement));
                 sample.settlingAdditions.addReport(
                         centerInStep(ageMillis), PowerMeasurement.getPowerWatts(measurement));
@@ -176,6 +177,13 @@ final class StratumSampler {
             sample.expiringCount += remainingMillis <= roundIntervalMillis ? 1 : 0;
         } else {
             sample.released.addUnreportedDevice(-remainingMillis);
+        }
+    }
+
+    private void countContact(int deviceIndex, long ageMillis) {
+        if (ageMillis > reports.timeoutMillis() / 3 && !reports.isSilent(deviceIndex)) {
+            sample.expectedContactCount++;
+            sample.recentContactCount += reports.isHeardRecently(deviceIndex) ? 1 : 0;
         }
     }
 
