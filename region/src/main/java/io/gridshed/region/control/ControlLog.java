@@ -4,6 +4,8 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.SealPlanner;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
@@ -26,6 +28,7 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ResetTimeEntry;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.core.region.proto.SealEventsEntry;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
@@ -124,6 +127,19 @@ public final class ControlLog implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return appendEntry(entry -> entry.setRound(round));
+    }
+
+    /** On the leader, seals the events that are due, and blocks until that is committed. */
+    void sealDueEvents(DispatchSettings settings, int readingIntervalSeconds) {
+        List<String> eventIds = isLeader() && isClockValid()
+                ? SealPlanner.selectEventIds(state, getRegionTimeMillis(), settings)
+                : List.of();
+        if (!eventIds.isEmpty()) {
+            var seal = SealEventsEntry.newBuilder()
+                    .addAllEventIds(eventIds)
+                    .setReadingIntervalSeconds(readingIntervalSeconds);
+            appendEntry(entry -> entry.setSealEvents(seal)).join();
+        }
     }
 
     @Override

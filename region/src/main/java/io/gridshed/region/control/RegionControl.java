@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -8,6 +9,7 @@ import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.archive.ArchivedLog;
@@ -15,6 +17,7 @@ import io.gridshed.server.auth.AuditRecorder;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import io.micrometer.core.instrument.Gauge;
@@ -31,6 +34,7 @@ import java.util.random.RandomGenerator;
 /** Runs one node's replica of the control log, with its region clock, periodic work and services. */
 public final class RegionControl implements ControlPlane, AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SEAL_INTERVAL = Duration.ofSeconds(1);
 
     private final ReplicatedLog log;
     private final RegionStateMachine state;
@@ -41,11 +45,17 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     private final RoundConfirmer roundConfirmer;
     private final ZoneId timeZone;
     private final TaskRunner tasks;
+    private final RecordStorage storage;
     private final RandomGenerator random;
     private final int readingIntervalSeconds;
 
     private RegionControl(
-            NodeContext context, ReplicatedLog log, RegionStateMachine state, RegionObservations observations) {
+            NodeContext context,
+            ReplicatedLog log,
+            RecordStorage storage,
+            RegionStateMachine state,
+            RegionObservations observations) {
+        this.storage = storage;
         roundConfirmer = new RoundConfirmer(context, () -> context.getMemberPeers(log), context.runtime()::haltNode);
         this.log = log;
         this.state = state;
@@ -68,16 +78,18 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
      */
     public static RegionControl startControl(
             NodeContext context, RegionStateMachine state, RegionObservations observations) throws IOException {
+        RecordStorage storage =
+                context.runtime().createRecordStorage(context.dataDirectory().resolve("records"));
         ReplicatedLog log = ArchivedLog.startLog(
                 context,
                 LogKind.CONTROL,
-                new ControlStateMachine(state),
+                new ControlStateMachine(state, storage),
                 ArchivedLog.Rules.NONE,
                 recorder -> context.startLog(LogKind.CONTROL, recorder));
-        var regionControl = new RegionControl(context, log, state, observations);
+        var regionControl = new RegionControl(context, log, storage, state, observations);
         regionControl.registerMetrics(context);
         log.addLeaderDuty("clock", regionControl::isClockValid);
-        regionControl.startTasks();
+        regionControl.startTasks(RoundScheduler.readSettings(context));
         return regionControl;
     }
 
@@ -174,6 +186,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     public void close() {
         tasks.close();
         log.close();
+        storage.close();
     }
 
     private void registerMetrics(NodeContext context) {
@@ -203,10 +216,12 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         Gauge.builder("gridshed.region." + name, value).description(description).register(metrics);
     }
 
-    private void startTasks() {
+    private void startTasks(DispatchSettings settings) {
         tasks.repeatTask("control-clock", synchronizer::getSampleInterval, synchronizer::synchronizeClock);
         tasks.repeatTask("control-maintenance", MAINTENANCE_INTERVAL, control::runMaintenance);
         tasks.repeatTask("control-confirmations", MAINTENANCE_INTERVAL, control::fetchConfirmations);
         tasks.repeatTask("control-event-counts", MAINTENANCE_INTERVAL, statusReader::refreshEventCounts);
+        tasks.repeatTask(
+                "control-sealing", SEAL_INTERVAL, () -> control.sealDueEvents(settings, readingIntervalSeconds));
     }
 }

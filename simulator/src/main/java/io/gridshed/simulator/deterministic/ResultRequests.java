@@ -136,6 +136,15 @@ final class ResultRequests extends RequestSource {
 
     private void fetchRegionalVersions(String method, String eventId, String region) {
         long sentMicros = context.getNowMicros();
+        context.observer()
+                .countCaseIf(
+                        method.equals("POST")
+                                && cluster.getCellState(region)
+                                        .getEventHistory()
+                                        .getSealedEvents()
+                                        .findKey(eventId)
+                                        .isPresent(),
+                        Coverage.SEALED_EVENT_RESULT_REQUESTED);
         operator.fetchJson(
                 region,
                 ApiCall.createCall(method, REGION_PATH)
