@@ -2,70 +2,46 @@ package io.gridshed.center.openadr;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Streams;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.core.center.proto.OpenAdrObject;
-import java.time.Instant;
+import io.gridshed.server.openadr.Messages;
+import io.gridshed.server.openadr.OpenAdrJson;
+import io.gridshed.server.openadr.Times;
 import java.util.List;
 
 /** Reads and writes OpenADR's JSON, whose keys are camelCase and in which an unknown key is ignored. */
 final class Documents {
     static final int MAX_DOCUMENT_BYTES = 512 << 10;
 
-    /** The most objects in one page of a list. */
-    static final int PAGE_SIZE = 50;
-
     static final String NEW_EVENT_CANCEL_ERROR = "A new event cannot start at 0001-01-01 with a duration of zero,"
             + " which is a cancel; omit intervalPeriod.duration or make it positive";
-
-    static final ObjectMapper MAPPER = JsonMapper.builder()
-            .defaultPropertyInclusion(
-                    JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
-            .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .build();
 
     private static final List<String> UNUSED_FIELDS =
             List.of("randomizeStart", "reportDescriptors", "programDescriptions", "attributes");
 
     private Documents() {}
 
-    static <T> T parseDocument(JsonNode document, Class<T> type) {
-        Checks.checkInput(document.isObject(), "The document must be a JSON object");
-        try {
-            return MAPPER.treeToValue(document, type);
-        } catch (JsonProcessingException e) {
-            throw new InvalidInputException(Mappers.describeError(e), e);
-        }
-    }
-
     /** Parses a polled document, without its fields that have no effect if one of them is invalid. */
     static <T> T parsePolledDocument(JsonNode document, Class<T> type) {
         try {
-            return parseDocument(document, type);
+            return OpenAdrJson.parseDocument(document, type);
         } catch (InvalidInputException _) {
             JsonNode reduced = document.deepCopy();
             for (String field : UNUSED_FIELDS) {
                 reduced.findParents(field).forEach(parent -> ((ObjectNode) parent).remove(field));
             }
-            return parseDocument(reduced, type);
+            return OpenAdrJson.parseDocument(reduced, type);
         }
     }
 
     static ObjectNode toTree(Record message) {
-        return MAPPER.valueToTree(message);
+        return OpenAdrJson.MAPPER.valueToTree(message);
     }
 
     static String formatDocument(Record message) {
@@ -80,7 +56,7 @@ final class Documents {
 
     static ObjectNode readStoredDocument(OpenAdrObject object) {
         try {
-            return MAPPER.readValue(object.getDocument(), ObjectNode.class);
+            return OpenAdrJson.MAPPER.readValue(object.getDocument(), ObjectNode.class);
         } catch (JsonProcessingException e) {
             throw new IllegalStateException("The stored document of id=" + object.getId() + " is malformed", e);
         }
@@ -88,15 +64,8 @@ final class Documents {
 
     /** Returns the document with the metadata that a server adds. A cancelled event has the period of a cancel. */
     static ObjectNode renderObject(OpenAdrObject object) {
-        ObjectNode result = MAPPER.createObjectNode()
-                .put("id", object.getId())
-                .put(
-                        "createdDateTime",
-                        Instant.ofEpochMilli(object.getCreatedMillis()).toString())
-                .put(
-                        "modificationDateTime",
-                        Instant.ofEpochMilli(object.getModifiedMillis()).toString())
-                .put("objectType", getTypeName(object.getType()));
+        ObjectNode result = OpenAdrJson.createMetadata(
+                getTypeName(object.getType()), object.getId(), object.getCreatedMillis(), object.getModifiedMillis());
         result.setAll(readStoredDocument(object));
         if (object.getType() == OpenAdrObject.Type.TYPE_REPORT) {
             result.put("clientID", object.getClientId());
@@ -151,7 +120,8 @@ final class Documents {
         }
         previous.set("duration", event.get("duration"));
         Checks.checkInput(
-                !parseDocument(previous, Messages.Event.class).equals(parseDocument(event, Messages.Event.class)),
+                !OpenAdrJson.parseDocument(previous, Messages.Event.class)
+                        .equals(OpenAdrJson.parseDocument(event, Messages.Event.class)),
                 "A revision that only sets duration=PT0S is ambiguous; to cancel, set intervalPeriod.duration=PT0S");
         return false;
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.http.MediaTypes;
@@ -12,6 +11,8 @@ import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.http.ScanThrottle;
+import io.gridshed.server.openadr.Messages.Program;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 
 /** The server's routes for programs, events and reports. */
 record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports reports) {
-    static final String BASE_PATH = "/openadr3/3.1.0";
 
     private static final Route.Content JSON_CONTENT = new Route.Content(MediaTypes.JSON, JsonNode.class);
     private static final int CREATED = 201;
@@ -141,7 +141,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
     }
 
     private OpenAdrObject.Builder reviseProgram(OpenAdrObject base, Request request) throws IOException {
-        Program program = Documents.parseDocument(readDocument(request), Program.class);
+        Program program = OpenAdrJson.parseDocument(readDocument(request), Program.class);
         return store.reviseObject(base).setName(program.programName()).setDocument(Documents.formatDocument(program));
     }
 
@@ -163,7 +163,7 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
             String method, String path, String summary, Route.JsonHandler<OpenAdrObject> handler) {
         Route.Builder route = Route.defineRoute(
                 method,
-                BASE_PATH + path,
+                OpenAdrJson.BASE_PATH + path,
                 method.equals("GET") ? Permission.READ_OPENADR : Permission.WRITE_OPENADR,
                 "OpenADR: " + summary);
         if (method.equals("POST") || method.equals("PUT")) {
@@ -180,7 +180,8 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
 
     private static Route defineList(
             String path, String summary, List<String> filters, Function<Request, Stream<OpenAdrObject>> streamObjects) {
-        Route.Builder route = Route.defineRoute("GET", BASE_PATH + path, Permission.READ_OPENADR, "OpenADR: " + summary)
+        Route.Builder route = Route.defineRoute(
+                        "GET", OpenAdrJson.BASE_PATH + path, Permission.READ_OPENADR, "OpenADR: " + summary)
                 .addQueryParameter("skip", "The number of objects to leave out.")
                 .addQueryParameter("limit", "The most objects in the page: 0 to 50, by default 50.");
         filters.forEach(name -> route.addQueryParameter(name, "A filter, as OpenADR 3.1 defines it."));
@@ -189,8 +190,8 @@ record OpenAdrRoutes(ObjectStore store, ServedEvents events, ServedReports repor
                     .apply(request)
                     .skip(request.findIntegerQueryParameter("skip", 0, Integer.MAX_VALUE)
                             .orElse(0L))
-                    .limit(request.findIntegerQueryParameter("limit", 0, Documents.PAGE_SIZE)
-                            .orElse((long) Documents.PAGE_SIZE))
+                    .limit(request.findIntegerQueryParameter("limit", 0, OpenAdrJson.PAGE_SIZE)
+                            .orElse((long) OpenAdrJson.PAGE_SIZE))
                     .toList();
             // One document at a time, since the trees of a whole page can take hundreds of megabytes.
             output.write('[');

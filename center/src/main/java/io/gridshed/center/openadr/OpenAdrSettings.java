@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.Scope;
+import io.gridshed.server.openadr.Messages;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

@@ -5,8 +5,6 @@ import static io.gridshed.client.operator.Checks.checkInput;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.gridshed.center.log.CenterReplica;
-import io.gridshed.center.openadr.Messages.Event;
-import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
@@ -15,6 +13,9 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventLink;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.server.openadr.Messages.Event;
+import io.gridshed.server.openadr.Messages.Program;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -65,7 +66,7 @@ final class ServedEvents {
     /** Returns also while delivery is pending, because a client that repeated the request would create a second event. */
     OpenAdrObject createEvent(Caller caller, JsonNode document) {
         checkInput(!Documents.isCancellation(document), Documents.NEW_EVENT_CANCEL_ERROR);
-        Event event = Documents.parseDocument(document, Event.class);
+        Event event = OpenAdrJson.parseDocument(document, Event.class);
         OpenAdrObject base = store.createBase(OpenAdrObject.Type.TYPE_EVENT, caller);
         dispatcher.reviseEvent(caller, base, event, getProgram(event), base.getCreatedMillis());
         return awaitDelivery(base.getId());
@@ -80,7 +81,7 @@ final class ServedEvents {
                                 .orElseThrow(() -> createAbsenceProblem(eventId)))) {
             return cancelEvent(principal, eventId, /* isDeleted= */ false);
         }
-        Event event = Documents.parseDocument(document, Event.class);
+        Event event = OpenAdrJson.parseDocument(document, Event.class);
         Program program = getProgram(event);
         var isRevised = new AtomicBoolean();
         OpenAdrObject result = changeEvent(eventId, base -> {
@@ -203,7 +204,7 @@ final class ServedEvents {
     private Program getProgram(Event event) {
         OpenAdrObject program = store.findServedObject(OpenAdrObject.Type.TYPE_PROGRAM, event.programId())
                 .orElseThrow(() -> new InvalidInputException("programID=" + event.programId() + " does not exist"));
-        return Documents.parseDocument(Documents.readStoredDocument(program), Program.class);
+        return OpenAdrJson.parseDocument(Documents.readStoredDocument(program), Program.class);
     }
 
     private static Set<String> findPendingRegions(CenterState state, OpenAdrObject event) {

@@ -3,10 +3,11 @@ package io.gridshed.center.openadr;
 import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.center.openadr.Messages.Report;
 import io.gridshed.center.service.Caller;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.server.openadr.Messages.Report;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -64,7 +65,7 @@ record ServedReports(ObjectStore store, ResultReports resultReports) {
     }
 
     private OpenAdrObject.Builder reviseReport(OpenAdrObject base, JsonNode document) {
-        Report report = Documents.parseDocument(document, Report.class);
+        Report report = OpenAdrJson.parseDocument(document, Report.class);
         checkInput(
                 store.findServedObject(OpenAdrObject.Type.TYPE_EVENT, report.eventId())
                         .isPresent(),

@@ -7,8 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
-import io.gridshed.center.openadr.Messages.Event;
 import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.server.openadr.Messages.Event;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -184,7 +185,7 @@ final class TargetedReader {
 
     private static JsonNode setTargets(JsonNode object, Collection<String> targets) {
         return !targets.isEmpty() && object instanceof ObjectNode fields
-                ? fields.set("targets", Documents.MAPPER.valueToTree(targets))
+                ? fields.set("targets", OpenAdrJson.MAPPER.valueToTree(targets))
                 : object;
     }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.center.openadr;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,12 +15,11 @@ import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.openadr.Forms;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,8 +31,7 @@ import java.util.stream.Stream;
  * identifier is that token's principal. An access token keeps the secret's {@code token_id}, so one revocation ends both.
  */
 final class TokenEndpoint {
-    private static final String TOKEN_PATH = OpenAdrRoutes.BASE_PATH + "/auth/token";
-    private static final String BASIC_PREFIX = "Basic ";
+    private static final String TOKEN_PATH = OpenAdrJson.BASE_PATH + "/auth/token";
     private static final Duration LIFETIME = Duration.ofHours(1);
     private static final int MAX_BODY_BYTES = 16 << 10;
     private static final List<String> READ_SCOPES = List.of("read_all", "read_targets", "read_ven_objects");
@@ -53,13 +50,10 @@ final class TokenEndpoint {
     List<Route> createRoutes() {
         return List.of(
                 Route.defineRoute(
-                                "GET",
-                                OpenAdrRoutes.BASE_PATH + "/auth/server",
-                                null,
-                                "OpenADR: Find the token endpoint")
+                                "GET", OpenAdrJson.BASE_PATH + "/auth/server", null, "OpenADR: Find the token endpoint")
                         .respondWithJson(
                                 JsonNode.class,
-                                _ -> Documents.MAPPER
+                                _ -> OpenAdrJson.MAPPER
                                         .createObjectNode()
                                         .put("tokenURL", context.node().getOperatorUri() + TOKEN_PATH)),
                 Route.defineRoute("POST", TOKEN_PATH, null, "OpenADR: Exchange client credentials for an access token")
@@ -70,11 +64,9 @@ final class TokenEndpoint {
     private JsonNode handleRequest(Request request) throws IOException {
         Map<String, String> form;
         try {
-            form = new HashMap<>(Forms.parseForm(new String(request.openBody().readAllBytes(), UTF_8)));
-            request.findHeader("Authorization")
-                    .filter(header -> header.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length()))
-                    .ifPresent(header -> addBasicCredentials(
-                            form, header.substring(BASIC_PREFIX.length()).strip()));
+            form = Forms.parseTokenRequest(
+                    new String(request.openBody().readAllBytes(), UTF_8),
+                    request.findHeader("Authorization").orElse(null));
         } catch (IllegalArgumentException _) {
             return createError(
                     request,
@@ -117,7 +109,7 @@ final class TokenEndpoint {
         Instant expiresAt = Comparators.min(now.plus(LIFETIME), requireNonNullElse(client.expiresAt(), Instant.MAX));
         List<String> supportedScopes =
                 Stream.concat(READ_SCOPES.stream(), WRITE_SCOPES.stream()).toList();
-        ObjectNode response = Documents.MAPPER
+        ObjectNode response = OpenAdrJson.MAPPER
                 .createObjectNode()
                 .put(
                         "access_token",
@@ -131,17 +123,8 @@ final class TokenEndpoint {
         return response;
     }
 
-    private static void addBasicCredentials(Map<String, String> form, String encoded) {
-        String credentials = new String(Base64.getDecoder().decode(encoded), UTF_8);
-        // A principal may contain a colon, which not every client escapes. A token contains none.
-        int separatorIndex = credentials.lastIndexOf(':');
-        checkArgument(separatorIndex >= 0, "The credentials have no colon");
-        form.put("client_id", URLDecoder.decode(credentials.substring(0, separatorIndex), UTF_8));
-        form.put("client_secret", URLDecoder.decode(credentials.substring(separatorIndex + 1), UTF_8));
-    }
-
     private static JsonNode createError(Request request, int statusCode, String error, String description) {
         request.setResponseStatus(statusCode);
-        return Documents.MAPPER.createObjectNode().put("error", error).put("error_description", description);
+        return OpenAdrJson.MAPPER.createObjectNode().put("error", error).put("error_description", description);
     }
 }

@@ -8,6 +8,8 @@ import com.google.common.collect.Multimap;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.MediaTypes;
+import io.gridshed.server.openadr.Forms;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -85,7 +87,7 @@ final class VtnClient implements AutoCloseable {
         int skipCount = 0;
         long listLength = 0;
         while (listLength <= MAX_LIST_LENGTH) {
-            TextResponse response = requestPage(path, filters, skipCount, Documents.PAGE_SIZE);
+            TextResponse response = requestPage(path, filters, skipCount, OpenAdrJson.PAGE_SIZE);
             JsonNode page = parsePage(path, response);
             int previousCount = ids.size();
             for (JsonNode object : page) {
@@ -93,7 +95,7 @@ final class VtnClient implements AutoCloseable {
                 consumer.accept(object);
             }
             if (ids.size() == previousCount) {
-                if (page.size() >= Documents.PAGE_SIZE) {
+                if (page.size() >= OpenAdrJson.PAGE_SIZE) {
                     throw new IOException("GET %s repeated a full page at skip=%d".formatted(path, skipCount));
                 }
                 return;
@@ -105,7 +107,7 @@ final class VtnClient implements AutoCloseable {
     }
 
     JsonNode fetchFirstPage(String path, Multimap<String, String> filters) throws IOException {
-        return parsePage(path, requestPage(path, filters, 0, Documents.PAGE_SIZE));
+        return parsePage(path, requestPage(path, filters, 0, OpenAdrJson.PAGE_SIZE));
     }
 
     /** Fails unless the server itself answers. A proxy without its backend may answer any request with 404. */
@@ -251,7 +253,7 @@ final class VtnClient implements AutoCloseable {
         if (response.statusCode() / 100 != 2) {
             throw new StatusException(response);
         }
-        return Documents.MAPPER.readTree(response.body());
+        return OpenAdrJson.MAPPER.readTree(response.body());
     }
 
     private static String describeResponse(TextResponse response) {

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
+import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -97,7 +98,7 @@ final class MockVtn implements Closeable {
             Object body = createBody(operation, exchange);
             int successStatus = operation.matches("GET /(vens|resources)") ? grantStatus : 200;
             exchange.sendResponseHeaders(isFailing ? failureStatus : body == null ? 404 : successStatus, 0);
-            exchange.getResponseBody().write(Documents.MAPPER.writeValueAsBytes(body));
+            exchange.getResponseBody().write(OpenAdrJson.MAPPER.writeValueAsBytes(body));
         }
     }
 
@@ -111,7 +112,7 @@ final class MockVtn implements Closeable {
             case "GET /events" -> listEvents(exchange.getRequestURI().getQuery());
             case "GET /reports" -> reports;
             case "POST /reports" -> {
-                reports.add(Documents.MAPPER
+                reports.add(OpenAdrJson.MAPPER
                         .readValue(exchange.getRequestBody(), ObjectNode.class)
                         .put("id", "r" + reports.size()));
                 yield reports.getLast();

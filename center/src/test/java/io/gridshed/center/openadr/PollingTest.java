@@ -18,6 +18,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.http.SearchText;
+import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.registry.RegionViews;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -518,7 +519,7 @@ class PollingTest {
     }
 
     private static ObjectNode createTargetedDocument(String... targets) {
-        return createEventDocument("p1", START, 500).set("targets", Documents.MAPPER.valueToTree(targets));
+        return createEventDocument("p1", START, 500).set("targets", OpenAdrJson.MAPPER.valueToTree(targets));
     }
 
     static double getRefusedCount(TestCenter center) {

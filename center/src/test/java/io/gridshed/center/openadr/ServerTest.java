@@ -19,6 +19,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.ResultStage;
+import io.gridshed.server.openadr.Forms;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;

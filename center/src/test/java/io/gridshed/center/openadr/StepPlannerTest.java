@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.center.openadr.Messages.Event;
-import io.gridshed.center.openadr.Messages.Program;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.server.openadr.Messages.Event;
+import io.gridshed.server.openadr.Messages.Program;
+import io.gridshed.server.openadr.OpenAdrJson;
+import io.gridshed.server.openadr.Times;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -108,7 +110,7 @@ class StepPlannerTest {
             {"intervals": null} | No interval has a payload
             """)
     void namesTheDefect(String patch, String expectedMessage) throws IOException {
-        ObjectNode event = Documents.MAPPER
+        ObjectNode event = OpenAdrJson.MAPPER
                 .readerForUpdating(createEventDocument("p", START, 5))
                 .readValue(patch);
 
@@ -135,7 +137,8 @@ class StepPlannerTest {
     /** Returns each step that sheds as {@code START_MINUTE-END_MINUTE:KILOWATTS}. */
     private static List<String> planSteps(JsonNode document) {
         long originMillis = START.toEpochMilli();
-        var planner = new StepPlanner(Documents.parseDocument(document, Event.class), PROGRAM, OpenAdrSettings.DEFAULT);
+        var planner =
+                new StepPlanner(OpenAdrJson.parseDocument(document, Event.class), PROGRAM, OpenAdrSettings.DEFAULT);
         planner.checkFirstRevision(originMillis);
         return planner.planSteps(originMillis, originMillis).stream()
                 .filter(step -> step.getWatts() > 0)

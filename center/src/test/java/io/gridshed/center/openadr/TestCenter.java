@@ -44,6 +44,7 @@ import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.http.HttpServer;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.rpc.RpcServer;
 import io.micrometer.core.instrument.Counter;
@@ -169,7 +170,7 @@ final class TestCenter implements Closeable {
 
     /** Returns an event with one interval of 10 minutes per value. */
     static ObjectNode createEventDocument(String programId, Object start, double... kilowatts) {
-        ObjectNode event = Documents.MAPPER.createObjectNode().put("programID", programId);
+        ObjectNode event = OpenAdrJson.MAPPER.createObjectNode().put("programID", programId);
         event.putObject("intervalPeriod").put("start", start.toString()).put("duration", "P0Y0M0DT0H10M0S");
         for (int index = 0; index < kilowatts.length; index++) {
             event.withArrayProperty("intervals")
@@ -185,7 +186,7 @@ final class TestCenter implements Closeable {
     }
 
     static ObjectNode createCancelDocument(String programId) {
-        ObjectNode event = Documents.MAPPER.createObjectNode().put("programID", programId);
+        ObjectNode event = OpenAdrJson.MAPPER.createObjectNode().put("programID", programId);
         event.putObject("intervalPeriod").put("start", "0001-01-01").put("duration", "PT0S");
         return event;
     }
@@ -341,7 +342,7 @@ final class TestCenter implements Closeable {
     }
 
     String getBaseUrl() {
-        return context.node().getOperatorUri() + OpenAdrRoutes.BASE_PATH;
+        return context.node().getOperatorUri() + OpenAdrJson.BASE_PATH;
     }
 
     String createProgram(String name) {
@@ -367,7 +368,7 @@ final class TestCenter implements Closeable {
         try {
             return new Response(
                     response.statusCode(),
-                    Documents.MAPPER.readTree(response.body()),
+                    OpenAdrJson.MAPPER.readTree(response.body()),
                     response.headers(),
                     response.body().getBytes(UTF_8).length);
         } catch (IOException e) {

@@ -1,4 +1,4 @@
-package io.gridshed.center.openadr;
+package io.gridshed.server.openadr;
 
 import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
@@ -15,35 +15,35 @@ import org.jspecify.annotations.Nullable;
  * The parts of OpenADR objects that a client writes. The constructors enforce the specification's schemas, so a stored
  * document is valid when it is served again.
  */
-final class Messages {
+public final class Messages {
     private static final int MAX_TEXT_LENGTH = 128;
     private static final Pattern OBJECT_ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
-    static final String EVENT_DESCRIPTOR = "EVENT_PAYLOAD_DESCRIPTOR";
-    static final String REPORT_DESCRIPTOR = "REPORT_PAYLOAD_DESCRIPTOR";
+    public static final String EVENT_DESCRIPTOR = "EVENT_PAYLOAD_DESCRIPTOR";
+    public static final String REPORT_DESCRIPTOR = "REPORT_PAYLOAD_DESCRIPTOR";
 
     private Messages() {}
 
-    record Program(
+    public record Program(
             String programName,
             @Nullable IntervalPeriod intervalPeriod,
             @Nullable List<ProgramDescription> programDescriptions,
             @Nullable List<PayloadDescriptor> payloadDescriptors,
             @Nullable List<ValuesMap> attributes,
             @Nullable List<String> targets) {
-        Program {
+        public Program {
             checkRequiredText("programName", programName);
             checkTargets(targets);
             payloadDescriptors = completeDescriptors(payloadDescriptors, EVENT_DESCRIPTOR, REPORT_DESCRIPTOR);
         }
     }
 
-    record ProgramDescription(@JsonProperty("URL") URI url) {
-        ProgramDescription {
+    public record ProgramDescription(@JsonProperty("URL") URI url) {
+        public ProgramDescription {
             checkInput(url != null && url.isAbsolute(), "URL=" + url + " must be an absolute URI");
         }
     }
 
-    record Event(
+    public record Event(
             @JsonProperty("programID") String programId,
             @Nullable String eventName,
             @Nullable String duration,
@@ -53,7 +53,7 @@ final class Messages {
             @Nullable List<PayloadDescriptor> payloadDescriptors,
             @Nullable IntervalPeriod intervalPeriod,
             @Nullable List<Interval> intervals) {
-        Event {
+        public Event {
             checkObjectId("programID", programId);
             Times.checkDuration("duration", duration);
             checkInput(priority == null || priority >= 0, "priority=" + priority + " must not be negative");
@@ -62,13 +62,13 @@ final class Messages {
         }
     }
 
-    record Report(
+    public record Report(
             @JsonProperty("eventID") String eventId,
             String clientName,
             @Nullable String reportName,
             @Nullable List<PayloadDescriptor> payloadDescriptors,
             List<ReportResource> resources) {
-        Report {
+        public Report {
             checkObjectId("eventID", eventId);
             checkRequiredText("clientName", clientName);
             checkInput(resources != null, "resources is required");
@@ -76,26 +76,27 @@ final class Messages {
         }
     }
 
-    record ReportResource(String resourceName, @Nullable IntervalPeriod intervalPeriod, List<Interval> intervals) {
-        ReportResource {
+    public record ReportResource(
+            String resourceName, @Nullable IntervalPeriod intervalPeriod, List<Interval> intervals) {
+        public ReportResource {
             checkRequiredText("resourceName", resourceName);
             checkInput(intervals != null, "intervals is required");
         }
     }
 
-    record Interval(Integer id, @Nullable IntervalPeriod intervalPeriod, List<ValuesMap> payloads) {
-        Interval {
+    public record Interval(Integer id, @Nullable IntervalPeriod intervalPeriod, List<ValuesMap> payloads) {
+        public Interval {
             checkInput(id != null && payloads != null, "id and payloads are required");
         }
     }
 
-    record IntervalPeriod(
+    public record IntervalPeriod(
             @Nullable String start,
             @Nullable String duration,
             @Nullable String randomizeStart) {
-        static final IntervalPeriod EMPTY = new IntervalPeriod(null, null, null);
+        public static final IntervalPeriod EMPTY = new IntervalPeriod(null, null, null);
 
-        IntervalPeriod {
+        public IntervalPeriod {
             start = start == null ? null : Times.normalizeTime("start", start);
             Times.checkDuration("duration", duration);
             // The User Guide writes the default as P0S, which the schema forbids.
@@ -105,8 +106,8 @@ final class Messages {
         }
     }
 
-    record ValuesMap(String type, List<JsonNode> values) {
-        ValuesMap {
+    public record ValuesMap(String type, List<JsonNode> values) {
+        public ValuesMap {
             checkRequiredText("type", type);
             checkInput(values != null, "values is required");
             for (JsonNode value : values) {
@@ -122,7 +123,7 @@ final class Messages {
     }
 
     /** Describes the payloads of an event or of a report, as {@code objectType} says. */
-    record PayloadDescriptor(
+    public record PayloadDescriptor(
             @Nullable String objectType,
             String payloadType,
             @Nullable String units,
@@ -130,7 +131,7 @@ final class Messages {
             @Nullable String readingType,
             @Nullable Double accuracy,
             @Nullable Integer confidence) {
-        PayloadDescriptor {
+        public PayloadDescriptor {
             checkRequiredText("payloadType", payloadType);
             checkText("units", units);
             checkText("readingType", readingType);
@@ -140,12 +141,12 @@ final class Messages {
                     "confidence=" + confidence + " must be from 0 to 100");
         }
 
-        PayloadDescriptor withObjectType(String type) {
+        public PayloadDescriptor withObjectType(String type) {
             return new PayloadDescriptor(type, payloadType, units, currency, readingType, accuracy, confidence);
         }
     }
 
-    record ReportDescriptor(
+    public record ReportDescriptor(
             String payloadType,
             @Nullable String readingType,
             @Nullable String units,
@@ -157,7 +158,7 @@ final class Messages {
             @Nullable Integer frequency,
             @Nullable Integer repeat,
             @Nullable ReportIntervals reportIntervals) {
-        ReportDescriptor {
+        public ReportDescriptor {
             checkRequiredText("payloadType", payloadType);
             checkText("readingType", readingType);
             checkText("units", units);
@@ -165,25 +166,25 @@ final class Messages {
         }
     }
 
-    enum ReportIntervals {
+    public enum ReportIntervals {
         INTERVALS,
         SUB_INTERVALS,
         OPEN_INTERVALS
     }
 
-    static void checkObjectId(String field, @Nullable String value) {
+    public static void checkObjectId(String field, @Nullable String value) {
         checkRequiredText(field, value);
         checkInput(
                 OBJECT_ID.matcher(requireNonNull(value)).matches(),
                 field + "='" + value + "' must consist of letters, digits, _ and -");
     }
 
-    static void checkRequiredText(String field, @Nullable String value) {
+    public static void checkRequiredText(String field, @Nullable String value) {
         checkInput(value != null, field + " is required");
         checkText(field, value);
     }
 
-    static void checkTargets(@Nullable List<String> targets) {
+    public static void checkTargets(@Nullable List<String> targets) {
         if (targets != null) {
             targets.forEach(target -> checkRequiredText("each of targets", target));
         }

@@ -1,4 +1,4 @@
-package io.gridshed.center.openadr;
+package io.gridshed.server.openadr;
 
 import com.google.common.base.CharMatcher;
 import io.gridshed.client.format.InvalidInputException;
@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** OpenADR's notation for times and durations. */
-final class Times {
+public final class Times {
     /** Stands for "now" or, with a duration of zero, for a cancel. */
-    static final String BEGINNING_OF_TIME = "0001-01-01T00:00:00Z";
+    public static final String BEGINNING_OF_TIME = "0001-01-01T00:00:00Z";
 
-    static final String ZERO_DURATION = "PT0S";
+    public static final String ZERO_DURATION = "PT0S";
 
     private static final Pattern BEGINNING =
             Pattern.compile("0001-01-01(T00:00:00(\\.0+)?(Z|[+-]00:00)?)?", Pattern.CASE_INSENSITIVE);
@@ -38,30 +38,30 @@ final class Times {
 
     private Times() {}
 
-    static boolean isBeginningOfTime(@Nullable String time) {
+    public static boolean isBeginningOfTime(@Nullable String time) {
         return time != null && BEGINNING.matcher(time).matches();
     }
 
-    static boolean isZeroDuration(@Nullable String duration) {
+    public static boolean isZeroDuration(@Nullable String duration) {
         return duration != null
                 && DURATION.matcher(duration).matches()
                 && CharMatcher.inRange('1', '9').matchesNoneOf(duration);
     }
 
     /** Returns {@code time} as RFC 3339 in UTC, which the short forms of the beginning of time are not. */
-    static String normalizeTime(String field, String time) {
+    public static String normalizeTime(String field, String time) {
         return isBeginningOfTime(time)
                 ? BEGINNING_OF_TIME
                 : parseTime(field, time).toString();
     }
 
     /** Returns whether {@code time} has the form of a date and a time of day without a UTC offset. */
-    static boolean isLocalTime(String time) {
+    public static boolean isLocalTime(String time) {
         return LOCAL_TIME.matcher(time).matches();
     }
 
     /** Returns the first duration that is neither absent nor {@code PT0S}, which is the schema's default for each. */
-    static Optional<String> findPositiveDuration(@Nullable String... durations) {
+    public static Optional<String> findPositiveDuration(@Nullable String... durations) {
         return Arrays.stream(durations)
                 .flatMap(Stream::ofNullable)
                 .filter(duration -> !isZeroDuration(duration))
@@ -69,7 +69,7 @@ final class Times {
     }
 
     /** Accepts a space between the date and the time, as RFC 3339 allows. */
-    static Instant parseTime(String field, String time) {
+    public static Instant parseTime(String field, String time) {
         try {
             Instant instant = OffsetDateTime.parse(time.replace(' ', 'T')).toInstant();
             int year = instant.atOffset(ZoneOffset.UTC).getYear();
@@ -83,14 +83,14 @@ final class Times {
         }
     }
 
-    static void checkDuration(String field, @Nullable String duration) {
+    public static void checkDuration(String field, @Nullable String duration) {
         if (duration != null) {
             matchDuration(field, duration);
         }
     }
 
     /** Counts years, months and days on the UTC calendar. */
-    static long addDuration(long startMillis, String duration) {
+    public static long addDuration(long startMillis, String duration) {
         Matcher parts = matchDuration("duration", duration);
         OffsetDateTime end = Instant.ofEpochMilli(startMillis).atOffset(ZoneOffset.UTC);
         if (!parts.group("date").isEmpty()) {
