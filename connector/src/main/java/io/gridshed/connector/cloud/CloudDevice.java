@@ -1,0 +1,69 @@
+package io.gridshed.connector.cloud;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.connector.api.AttachedDevice;
+import io.gridshed.connector.cloud.VendorApi.DeviceState;
+import io.gridshed.connector.vendor.Schedule;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the vendor and the cell each say of one device. Only the thread of the {@link CommandReconciler} uses it. */
+final class CloudDevice {
+    /** Null until the vendor has listed the device. */
+    @Nullable
+    DeviceState state;
+
+    /** Null unless this region has enrolled the device to the connector. */
+    @Nullable
+    AttachedDevice attachment;
+
+    /** Whether {@link #attachment} has ended, and is kept only until the vendor has accepted the release. */
+    boolean isRemoved;
+
+    /** Whether a request with an unknown outcome may have changed {@link #state} since it was listed. */
+    boolean isStateStale;
+
+    /** A curtailment with an unknown outcome, which the vendor may still process until a monotonic time. */
+    record UncertainRequest(Schedule schedule, long untilMillis) {}
+
+    private List<UncertainRequest> uncertainRequests = List.of();
+
+    void addUncertainRequest(UncertainRequest request, long monotonicMillis) {
+        uncertainRequests = Stream.concat(streamUncertainRequests(monotonicMillis), Stream.of(request))
+                .toList();
+    }
+
+    Stream<UncertainRequest> streamUncertainRequests(long monotonicMillis) {
+        return uncertainRequests.stream().filter(request -> request.untilMillis() > monotonicMillis);
+    }
+
+    /** Returns the schedule that the vendor has, unless it has ended. */
+    Optional<Schedule> findSchedule(long nowMillis) {
+        return Optional.ofNullable(state)
+                .map(DeviceState::schedule)
+                .filter(schedule -> schedule.endMillis() > nowMillis);
+    }
+
+    /** Anticipates the vendor's next list, so that the command is not sent again before it. */
+    void recordAcceptance(CommandUnit.Correction correction) {
+        DeviceState previous = requireNonNull(state);
+        Schedule held = previous.schedule();
+        Schedule schedule = correction.schedule() != null || held == null
+                ? correction.schedule()
+                : held.withEnd(Math.min(held.endMillis(), correction.releaseAtMillis()));
+        state = new DeviceState(
+                previous.deviceId(), previous.groupId(), previous.isOnline(), previous.isOptedOut(), schedule, false);
+    }
+
+    void reportState(boolean isVendorReachable) {
+        if (attachment != null && !isRemoved) {
+            attachment.setReachable(isVendorReachable && state != null && state.isOnline());
+            if (state != null) {
+                attachment.setOptedOut(state.isOptedOut());
+            }
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The adapter for a vendor's batch API. See docs/vendor-clouds.md. */
+@NullMarked
+package io.gridshed.connector.cloud;
+
+import org.jspecify.annotations.NullMarked;

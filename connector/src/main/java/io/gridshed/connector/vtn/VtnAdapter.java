@@ -1,0 +1,93 @@
+package io.gridshed.connector.vtn;
+
+import static io.gridshed.client.operator.Checks.checkInput;
+
+import io.gridshed.client.config.KeyFiles;
+import io.gridshed.connector.api.Adapter;
+import io.gridshed.connector.api.AdapterContext;
+import io.gridshed.connector.api.AdapterProvider;
+import io.javalin.Javalin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** Serves one vendor the events of its own devices over HTTPS. The client's identifier is the connector's name. */
+public final class VtnAdapter implements Adapter {
+    static final int MAX_BODY_BYTES = 1 << 20;
+
+    /** With {@link #MAX_BODY_BYTES}, this bounds the memory of requests. */
+    private static final int MAX_CONNECTION_COUNT = 128;
+
+    private static final long REACHABILITY_INTERVAL_SECONDS = 2;
+
+    /** Provides the kind {@code openadr_vtn}. */
+    public static final class Provider implements AdapterProvider {
+        @Override
+        public String getKind() {
+            return "openadr_vtn";
+        }
+
+        @Override
+        public Adapter startAdapter(AdapterContext context) throws IOException {
+            checkInput(
+                    context.settings().isEmpty(),
+                    "connector " + context.connectorName() + ": kind=openadr_vtn has no settings");
+            return new VtnAdapter(context);
+        }
+    }
+
+    private final Javalin server;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("vtn-reachability").daemon().factory());
+
+    private VtnAdapter(AdapterContext context) throws IOException {
+        var resources = new VenResources(context.link());
+        var routes = new VtnRoutes(
+                new VenTokens(
+                        context.connectorName(),
+                        Files.readString(context.files().secretFile()).strip(),
+                        System::currentTimeMillis),
+                new VenObjects(context.connectorName(), resources),
+                new VenReports(resources, 1000 * context.readingIntervalSeconds()));
+        context.link().subscribeToEnrollments(resources::attachDevice);
+        server = Javalin.create(config -> {
+                    config.startup.showJavalinBanner = false;
+                    config.startup.showOldJavalinVersionWarning = false;
+                    config.http.maxRequestSize = MAX_BODY_BYTES;
+                    config.http.prefer405over404 = true;
+                    config.jetty.addConnector((jetty, http) -> {
+                        var tls = new SslContextFactory.Server();
+                        tls.setSslContext(KeyFiles.createServerContext(
+                                context.files().certificateFile(),
+                                context.files().keyFile()));
+                        http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+                        var connector = new ServerConnector(jetty, tls, new HttpConnectionFactory(http));
+                        connector.setHost(context.bindAddress().getHostString());
+                        connector.setPort(context.bindAddress().getPort());
+                        jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector));
+                        return connector;
+                    });
+                    routes.addRoutes(config.routes);
+                })
+                .start();
+        var _ = timer.scheduleWithFixedDelay(
+                resources::reportReachability, 0, REACHABILITY_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    int getPort() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        server.stop();
+    }
+}

@@ -1,0 +1,5 @@
+/** The OpenADR 3.1 server that a vendor polls. See docs/vendor-clouds.md. */
+@NullMarked
+package io.gridshed.connector.vtn;
+
+import org.jspecify.annotations.NullMarked;
