@@ -63,11 +63,13 @@ final class CommandReconciler implements DeviceListener {
 
     private String cursor = "";
     private boolean hasMoreChanges = true;
-    private boolean hasListedAllDevices;
+
     private boolean hasJustListed;
     private boolean isVendorReachable = true;
     private long nextPollMillis;
     private long listMillis;
+    /** The roster has every change that the vendor made before this time. */
+    private long completeListMillis = Long.MIN_VALUE;
 
     CommandReconciler(
             CellLink link, VendorApi vendor, int batchSize, LongSupplier monotonicClock, UsageCollector usage) {
@@ -143,7 +145,7 @@ final class CommandReconciler implements DeviceListener {
         Optional<Correction> correction = unit.findCorrection(AttachedDevice::findLastDirective, regionMillis);
         // Until the first list is complete, a group may have a member that has not been listed.
         boolean isIncomplete = unit.isGroup
-                && !hasListedAllDevices
+                && completeListMillis < startMillis
                 && correction.map(Correction::schedule).isPresent();
         if (!isIncomplete) {
             correction.ifPresent(key -> plannedUnits
@@ -165,13 +167,13 @@ final class CommandReconciler implements DeviceListener {
 
     /** The process that this one replaced may have left a request in transit too. */
     private boolean mayConfirm(CloudDevice device, Directive directive, long regionMillis) {
-        long nowMillis = monotonicClock.getAsLong();
-        return (directive.eventId().isEmpty() || nowMillis >= startMillis + REQUEST_LIFETIME_MILLIS)
-                && device.streamUncertainRequests(nowMillis)
+        return (directive.eventId().isEmpty() || completeListMillis >= startMillis + REQUEST_LIFETIME_MILLIS)
+                && device.streamUncertainRequests(completeListMillis)
                         .allMatch(request -> request.schedule().isWithin(directive, regionMillis));
     }
 
     private void readChanges() throws IOException, InterruptedException {
+        long requestMillis = monotonicClock.getAsLong();
         ChangePage page;
         try {
             page = vendor.listChanges(cursor);
@@ -187,7 +189,7 @@ final class CommandReconciler implements DeviceListener {
         hasMoreChanges = page.hasMore();
         usage.setPublishedUntil(page.usageUntilMillis());
         if (!hasMoreChanges) {
-            hasListedAllDevices = true;
+            completeListMillis = requestMillis;
             deferredUnits.forEach(unit -> unit.members.forEach(member -> member.isStateStale = false));
             changedUnits.addAll(deferredUnits);
             deferredUnits.clear();
@@ -218,7 +220,7 @@ final class CommandReconciler implements DeviceListener {
                     device.addUncertainRequest(
                             new CloudDevice.UncertainRequest(
                                     correction.schedule(), failureMillis + REQUEST_LIFETIME_MILLIS),
-                            failureMillis);
+                            completeListMillis);
                 }
             }
             deferredUnits.addAll(units);

@@ -27,11 +27,12 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the adapter's steps in simulated time, at 10 requests per second. */
 class CloudAdapterTest {
@@ -221,7 +222,7 @@ class CloudAdapterTest {
 
     /** A confirmation must stay true for as long as its directive is the newest. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    @MethodSource("streamSeeds")
     void keepsConfirmationsTrueAndConvergesUnderRandomFaults(long seed) {
         var random = new SplittableRandom(seed);
         enrollDevices(6, null);
@@ -283,6 +284,10 @@ class CloudAdapterTest {
     void refusesSettingsThatWouldSendTheKeyUnencrypted() {
         assertThatThrownBy(() -> new CloudSettings(URI.create("http://vendor.invalid"), 1, 1))
                 .hasMessageContaining("must use https");
+    }
+
+    static LongStream streamSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("gridshed.seedCount", 20));
     }
 
     private void enrollDevices(int deviceCount, @Nullable String groupId) {

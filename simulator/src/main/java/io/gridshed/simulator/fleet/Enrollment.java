@@ -17,11 +17,13 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.server.registry.DeviceFileWriter;
 import io.gridshed.server.registry.RegistryReader.EnrolledDevice;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.population.Feeder;
 import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.settings.Transport;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -142,6 +144,15 @@ public final class Enrollment {
                     .setFeeder(feeder.feederId())
                     .setConnector(population.getConnectorName(device))
                     .build();
+            if (population.getTransport(device) == Transport.VENDOR_CLOUD) {
+                record = record.toBuilder()
+                        .setVendorGroup(population.getVendorGroup(device))
+                        .setRefreshSeconds(
+                                record.getMeteringKind() == MeteringKind.NONE.ordinal()
+                                        ? 0
+                                        : population.getVendorCloud(device).computeRefreshSeconds())
+                        .build();
+            }
             return new EnrolledDevice(device, feeder.region(), record);
         };
         Stream<EnrolledDevice> devices = IntStream.iterate(

@@ -5,6 +5,7 @@ import com.google.common.io.Closer;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.node.Futures;
 import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.fleet.cloud.VendorClouds;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.link.LinkTraffic;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
@@ -55,6 +56,7 @@ public final class SimulatedFleet implements Fleet {
     private final List<DeviceGroup> groups;
     private final DeviceSelections selections;
     private final ApplianceModel appliances;
+    private final VendorClouds clouds;
     private final @Nullable MqttConnector mqttConnector;
     private volatile SimulatorLoad startLoad = SimulatorLoad.measureNow(DatagramCounts.ZERO);
     private boolean isClosed;
@@ -64,8 +66,10 @@ public final class SimulatedFleet implements Fleet {
             BitSet shardDevices,
             List<DeviceGroup> groups,
             ApplianceModel appliances,
+            VendorClouds clouds,
             @Nullable MqttConnector mqttConnector) {
         this.appliances = appliances;
+        this.clouds = clouds;
         this.mqttConnector = mqttConnector;
         this.options = options;
         this.groups = groups;
@@ -90,7 +94,8 @@ public final class SimulatedFleet implements Fleet {
         long originMillis = ReferenceClock.getMicros() / 1000 / intervalMillis * intervalMillis;
         ApplianceModel appliances = population.createApplianceModel(originMillis);
         appliances.deferTimeline();
-        var blueprint = new FleetBlueprint(options, credentials, appliances, originMillis, mqttConnector);
+        var clouds = new VendorClouds(population.getDefinition());
+        var blueprint = new FleetBlueprint(options, credentials, appliances, originMillis, clouds, mqttConnector);
         List<DeviceGroup> groups = IntStream.range(0, partitions.size())
                 .parallel()
                 .mapToObj(number -> createGroup(blueprint, number, partitions.size(), partitions.get(number)))
@@ -98,9 +103,10 @@ public final class SimulatedFleet implements Fleet {
         for (int number = 0; number < groups.size(); number++) {
             groups.get(number).getLoop().startThread("fleet-" + number);
         }
-        var fleet = new SimulatedFleet(options, shardDevices, groups, appliances, mqttConnector);
+        var fleet = new SimulatedFleet(options, shardDevices, groups, appliances, clouds, mqttConnector);
         try {
             writeInitialHistory(options, shardDevices, partitions.size());
+            clouds.startServers(options.connectors());
         } catch (IOException e) {
             fleet.close();
             throw e;
@@ -144,6 +150,10 @@ public final class SimulatedFleet implements Fleet {
 
     @Override
     public void runStep(DeviceStep step, int stepIndex, @Nullable String saveAs) {
+        if (step instanceof DeviceStep.InterruptVendorCloud outage) {
+            clouds.startOutage(
+                    outage.name(), Duration.ofMillis((long) (1000 * outage.durationSeconds())), options.history());
+        }
         var instance = new StepInstance(
                 deriveStepSeed(stepIndex),
                 Objects.requireNonNullElse(saveAs, "timeline[" + stepIndex + "]"),
@@ -193,6 +203,7 @@ public final class SimulatedFleet implements Fleet {
             return;
         }
         isClosed = true;
+        clouds.close();
         var terminations = groups.stream().map(group -> group.getLoop().stopThread());
         try (Closer closer = Closer.create()) {
             groups.forEach(closer::register);

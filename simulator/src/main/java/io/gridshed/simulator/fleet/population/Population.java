@@ -1,6 +1,9 @@
 package io.gridshed.simulator.fleet.population;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
@@ -9,15 +12,19 @@ import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.FleetSettings;
 import io.gridshed.simulator.fleet.settings.NetworkSettings.LinkClass;
 import io.gridshed.simulator.fleet.settings.Transport;
+import io.gridshed.simulator.fleet.settings.VendorCloudSettings;
 import io.gridshed.simulator.history.DeviceRow;
 import io.gridshed.simulator.random.RandomStream;
 import io.gridshed.simulator.random.WeightedChoice;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +42,9 @@ public final class Population {
     private final Map<DeviceType, WeightedChoice<Transport>> transportChoices = new EnumMap<>(DeviceType.class);
     private final int[] homeByDevice;
     private final Feeder[] feederByDevice;
+    private final Supplier<WeightedChoice<VendorCloudSettings>> cloudChoice = Suppliers.memoize(
+            () -> new WeightedChoice<>(getDefinition().fleet().vendorClouds(), VendorCloudSettings::fraction));
+    private final Supplier<Int2ObjectMap<String>> vendorGroups = Suppliers.memoize(this::assignVendorGroups);
 
     public Population(FleetDefinition definition) {
         this.definition = definition;
@@ -145,8 +155,40 @@ public final class Population {
             case COAP -> "";
             case MQTT -> transportChoices.containsKey(getType(device)) ? transport.getExternalName() : "";
             case OCPP -> transport.getExternalName();
-            case VENDOR_CLOUD -> "cloud";
+            case VENDOR_CLOUD -> getVendorCloud(device).name();
         };
+    }
+
+    /** The device's transport must be {@link Transport#VENDOR_CLOUD}. */
+    public VendorCloudSettings getVendorCloud(int device) {
+        return cloudChoice.get().chooseItem(drawUniform(device, "vendor_cloud"));
+    }
+
+    /** Returns the device's {@code vendor_group} column: the empty string unless its cloud has fixed groups. */
+    public String getVendorGroup(int device) {
+        return vendorGroups.get().getOrDefault(device, "");
+    }
+
+    /** A group has consecutive devices of one cloud, region and type. */
+    private Int2ObjectMap<String> assignVendorGroups() {
+        Int2ObjectMap<String> groups = new Int2ObjectOpenHashMap<>();
+        Multiset<String> deviceCounts = HashMultiset.create();
+        for (int device = 0; device < getDeviceCount(); device++) {
+            if (getTransport(device) == Transport.VENDOR_CLOUD
+                    && getVendorCloud(device).groupSize() > 0) {
+                String prefix = String.join(
+                        "-",
+                        getConnectorName(device),
+                        getRegion(device),
+                        getType(device).getExternalName());
+                groups.put(
+                        device,
+                        prefix + "-"
+                                + deviceCounts.add(prefix, 1)
+                                        / getVendorCloud(device).groupSize());
+            }
+        }
+        return groups;
     }
 
     /** @param originMillis the time at which the appliances start; earlier readings are history */

@@ -286,6 +286,10 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                 devices[slot].installFirmware(new OcppFirmware(devices[slot], blueprint, device));
                 tcpDeviceCount++;
             }
+            if (population.getTransport(device) == Transport.VENDOR_CLOUD) {
+                CloudFirmware.installFirmware(devices[slot], device, blueprint);
+                tcpDeviceCount++;
+            }
             devices[slot].addHistory(historyCount);
             if (blueprint.mqttConnector() != null && population.usesMqtt(device)) {
                 devices[slot].enableMqtt(blueprint.mqttConnector());

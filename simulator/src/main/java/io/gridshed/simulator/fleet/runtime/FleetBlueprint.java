@@ -3,6 +3,7 @@ package io.gridshed.simulator.fleet.runtime;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.fleet.FleetOptions;
+import io.gridshed.simulator.fleet.cloud.VendorClouds;
 import io.gridshed.simulator.fleet.mqtt.MqttConnector;
 import io.gridshed.simulator.fleet.population.FleetCredentials;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
@@ -19,6 +20,7 @@ public record FleetBlueprint(
         FleetCredentials credentials,
         ApplianceModel appliances,
         long originMillis,
+        VendorClouds clouds,
         @Nullable MqttConnector mqttConnector) {
     AgentSettings createAgentSettings() {
         FleetDefinition definition = options.population().getDefinition();

@@ -44,6 +44,8 @@ final class GroupSteps {
                         faults.durationSeconds() == 0 ? Long.MAX_VALUE : nowMicros + toMicros(faults.durationSeconds());
                 scheduleActions(faults, slots, device -> device.readings.injectFault(faults.fault(), untilMicros));
             }
+            // The fleet runs this step, since a cloud spans its groups.
+            case DeviceStep.InterruptVendorCloud _ -> {}
             case DeviceStep.HoldMessages hold ->
                 context.network().addHold(instance.name(), new MessageHold(hold, slots, nowMicros));
             case DeviceStep.ReleaseMessages release ->

@@ -319,6 +319,9 @@ final class SimulatedDevice extends DeviceHardware {
             isLinkUp = isUp;
             bootMicros = Long.MAX_VALUE;
             recorder.logEvent(isUp ? DeviceLogKind.LINK_UP : DeviceLogKind.LINK_DOWN);
+            if (firmware != null) {
+                firmware.notifyLinkChange();
+            }
         }
     }
 }

@@ -22,6 +22,9 @@ interface VendorFirmware {
 
     default void notifyLinkUp() {}
 
+    /** Reports every change of {@link SimulatedDevice#isLinkUp}, for a model that includes the link's far end. */
+    default void notifyLinkChange() {}
+
     /** Returns whether the firmware uploads what {@link DeviceHardware#readings} holds. */
     default boolean usesReadingBuffer() {
         return true;

@@ -18,6 +18,7 @@ import io.gridshed.simulator.appliance.LoadModel;
 import io.gridshed.simulator.appliance.MeterFault;
 import io.gridshed.simulator.appliance.MeterSettings;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public record FleetSettings(
         double ratingErrorSigma,
         double meterNoiseSigma,
         List<MeterFault> meterFaults,
+        List<VendorCloudSettings> vendorClouds,
         Map<DeviceType, DeviceTypeSettings> deviceTypes) {
     public FleetSettings {
         regionFractions = ImmutableMap.copyOf(checkPresent("region_fractions", regionFractions));
@@ -82,6 +84,8 @@ public record FleetSettings(
                         .mapToDouble(DeviceTypeSettings::fraction)
                         .sum());
         ApplianceModel.checkSettings(loadModel, deviceTypes);
+        vendorClouds = List.copyOf(requireNonNullElse(vendorClouds, List.of()));
+        checkVendorClouds(vendorClouds, deviceTypes.values());
         checkArgument(
                 (loadModel == LoadModel.TRACE) == (traceFile != null),
                 "trace_file=%s must be set if and only if load_model is trace",
@@ -104,6 +108,18 @@ public record FleetSettings(
                 .filter(feeder -> feeder.region().equals(region))
                 .mapToDouble(HotFeeder::fleetFraction)
                 .sum();
+    }
+
+    private static void checkVendorClouds(
+            List<VendorCloudSettings> clouds, Collection<DeviceTypeSettings> deviceTypes) {
+        checkArgument(
+                clouds.stream().map(VendorCloudSettings::name).distinct().count() == clouds.size(),
+                "vendor_clouds repeats a name");
+        if (deviceTypes.stream().anyMatch(type -> type.transports().containsKey(Transport.VENDOR_CLOUD))) {
+            checkFractionSum(
+                    "vendor_clouds",
+                    clouds.stream().mapToDouble(VendorCloudSettings::fraction).sum());
+        }
     }
 
     private static void checkHotFeeders(List<HotFeeder> hotFeeders, Map<String, Double> regionFractions) {

@@ -21,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(value = DeviceStep.HoldMessages.class, name = "hold_messages"),
     @JsonSubTypes.Type(value = DeviceStep.ReleaseMessages.class, name = "release_messages"),
     @JsonSubTypes.Type(value = DeviceStep.InjectReadingFaults.class, name = "inject_reading_faults"),
+    @JsonSubTypes.Type(value = DeviceStep.InterruptVendorCloud.class, name = DeviceStep.InterruptVendorCloud.ACTION),
     @JsonSubTypes.Type(value = DeviceStep.StepClock.class, name = "step_clock")
 })
 public sealed interface DeviceStep {
@@ -160,6 +161,17 @@ public sealed interface DeviceStep {
             checkPresent("devices", devices);
             checkPresent("fault", fault);
             checkNonNegative("spread_s", spreadSeconds);
+            checkNonNegative("duration_s", durationSeconds);
+        }
+    }
+
+    /** @param name that of an item of {@code fleet.vendor_clouds} */
+    record InterruptVendorCloud(
+            String name, @JsonProperty("duration_s") double durationSeconds) implements DeviceStep {
+        public static final String ACTION = "interrupt_vendor_cloud";
+
+        public InterruptVendorCloud {
+            checkPresent("name", name);
             checkNonNegative("duration_s", durationSeconds);
         }
     }
