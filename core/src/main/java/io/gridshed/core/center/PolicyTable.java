@@ -4,6 +4,7 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.MappingRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.center.proto.UpdateProgram;
+import io.gridshed.core.forecast.proto.WeatherImport;
 import io.gridshed.core.region.FeederLimitStore;
 import io.gridshed.core.region.proto.FeederLimits;
 import io.gridshed.core.region.proto.Program;
@@ -118,6 +119,14 @@ public final class PolicyTable {
 
     void putFeederLimits(FeederLimits changes) {
         feederLimits.putLimits(changes);
+    }
+
+    /** Only the regions store temperatures, beside the loads that they explain. */
+    Decision sendWeather(String requestId, WeatherImport weather) {
+        var seriesByRegion = new TreeMap<>(weather.getTemperaturesByRegionMap());
+        seriesByRegion.forEach((region, series) ->
+                outbox.addChange(region, requestId, RegistryChange.newBuilder().setPutTemperatures(series)));
+        return Decisions.acceptForRegions(seriesByRegion.keySet());
     }
 
     Decision issueToken(TokenRecord token) {

@@ -5,7 +5,6 @@ import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.Partition;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.selection.Telemetry;
-import io.gridshed.protocol.message.DeviceType;
 import java.util.function.IntPredicate;
 
 /**
@@ -92,15 +91,5 @@ record DeviceReports(
                 && (nowMillis > dueMillis + 1000L * registry.getRefreshSeconds(deviceIndex)
                         || (Telemetry.findTelemetry(registry, deviceIndex) == Telemetry.LATE
                                 && observations.getPowerTimeMillis(deviceIndex) != DeviceObservations.NONE));
-    }
-
-    /**
-     * Returns the most that a device drawing {@code powerWatts} could shed at once. A load cannot shed more than it
-     * draws, whereas a battery can discharge at its rated power.
-     */
-    static int getControllableWatts(DeviceType type, int ratedWatts, int powerWatts) {
-        return type == DeviceType.BATTERY
-                ? Math.max(0, ratedWatts + powerWatts)
-                : Math.clamp(powerWatts, 0, ratedWatts);
     }
 }

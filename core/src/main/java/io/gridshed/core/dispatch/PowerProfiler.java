@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
+import io.gridshed.core.forecast.LoadSurveyor;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.selection.SurveyCells;
@@ -34,7 +35,7 @@ public final class PowerProfiler {
             addSums(
                     SurveyCells.clearUsageLevel(SurveyCells.findCell(registry, deviceIndex, 0)),
                     ratedWatts,
-                    DeviceReports.getControllableWatts(registry.getDeviceType(deviceIndex), ratedWatts, powerWatts));
+                    LoadSurveyor.getControllableWatts(registry.getDeviceType(deviceIndex), ratedWatts, powerWatts));
         }
     }
 

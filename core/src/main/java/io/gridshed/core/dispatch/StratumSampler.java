@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.forecast.LoadSurveyor;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.proto.AssignmentCause;
@@ -61,8 +62,8 @@ final class StratumSampler {
         if (measurement != PowerMeasurement.UNKNOWN) {
             int powerWatts = PowerMeasurement.getPowerWatts(measurement);
             sample.controlPower.addValue(powerWatts);
-            sample.controllablePower.addValue(DeviceReports.getControllableWatts(
-                    type, reports.registry().getRatedWatts(deviceIndex), powerWatts));
+            sample.controllablePower.addValue(
+                    LoadSurveyor.getControllableWatts(type, reports.registry().getRatedWatts(deviceIndex), powerWatts));
         }
     }
 

@@ -33,6 +33,7 @@ final class RegionData {
     final FragmentAssembler fragments = new FragmentAssembler();
     final RevokedTokenStore revokedTokens = new RevokedTokenStore();
     final FeederLimitStore feederLimits = new FeederLimitStore();
+    final TimeSeriesStore timeSeries = new TimeSeriesStore();
     final HeaderStore headerStore = new HeaderStore();
     final RecordStore store;
 
@@ -81,6 +82,7 @@ final class RegionData {
                 decisionCopies.captureParts(),
                 fragments.captureParts(),
                 revokedTokens.captureParts(),
+                timeSeries.captureParts(),
                 feederLimits.captureParts(),
                 Stream.of(SnapshotPart.newBuilder().setIsEnd(true).build()));
     }
@@ -110,6 +112,7 @@ final class RegionData {
             case OWNERSHIP -> devices.putOwnership(part.getOwnership());
             case OWNERSHIP_GROUP -> devices.getOwnershipTable().restoreGroup(part.getOwnershipGroup());
             case SHADOW_GROUP -> shadows.restoreGroup(part.getShadowGroup());
+            case TIME_SERIES -> timeSeries.storeSeries(part.getTimeSeries());
             case PROGRAM -> programs.storeProgram(part.getProgram());
             case RESTRICTION -> restrictions.restoreRestriction(part.getRestriction());
             case REMOVED_RESTRICTION_ID -> restrictions.removeRestrictions(List.of(part.getRemovedRestrictionId()));

@@ -139,6 +139,7 @@ public final class RegionInputs {
                         entry.getSealEvents().getReadingIntervalSeconds() > 0,
                         "reading_interval_seconds=%s must be positive",
                         entry.getSealEvents().getReadingIntervalSeconds());
+            case LOADS -> TimeSeriesStore.checkSeries(entry.getLoads());
             case PRESENCE -> checkPresence(entry.getPresence());
             case LOCAL_OPT_OUTS -> checkLocalOptOuts(entry.getLocalOptOuts());
             case LOCAL_ACTION -> checkLocalAction(entry.getLocalAction());
@@ -215,6 +216,7 @@ public final class RegionInputs {
                                 change.getRestoreEvents().getOpenEventsList(),
                                 change.getRestoreEvents().getClosedEventsList())
                         .forEach(RegionInputs::checkEventSpec);
+            case PUT_TEMPERATURES -> TimeSeriesStore.checkSeries(change.getPutTemperatures());
             case PUT_PROGRAM -> checkProgram(change.getPutProgram());
             case ADD_RESTRICTION -> checkRestriction(change.getAddRestriction());
             case FINISH_REBUILD,

@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.region.proto.EarlierResults;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
@@ -89,6 +90,9 @@ public interface RegionState {
 
     /** Returns the rebound limits in watts, by feeder. */
     SortedMap<String, Long> getFeederLimits();
+
+    /** Returns the stored series of this name, which is empty if there is none. */
+    TimeSeries getTimeSeries(String name);
 
     /** Returns the event's newest regional result version that the center listed at the last rebuild, or 0. */
     int getListedResultVersion(String eventId);

@@ -11,6 +11,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.region.RestrictionStore.ActiveRestriction;
@@ -268,6 +269,11 @@ public final class RegionStateMachine implements RegionState {
     }
 
     @Override
+    public TimeSeries getTimeSeries(String name) {
+        return data.timeSeries.getSeries(name);
+    }
+
+    @Override
     public SortedMap<String, Long> getFeederLimits() {
         return data.feederLimits.getLimits();
     }
@@ -446,6 +452,10 @@ public final class RegionStateMachine implements RegionState {
                 entry.getRound().getIsReboundMeasurement()
                         ? ReboundApplier.applyMeasurement(data, context, entry.getRound())
                         : new RoundApplier(data, context, entry.getRound()).applyRound();
+            case LOADS -> {
+                data.timeSeries.mergeSeries(entry.getLoads(), context.timeMillis());
+                yield success;
+            }
             case PRESENCE -> data.candidates.applyPresence(data, context, entry.getPresence());
             case CONFIRMATIONS -> {
                 new ConfirmationApplier(data, context)

@@ -95,6 +95,7 @@ final class RegistryChangeApplier {
             case RESTORE_EVENTS -> new RestoredEvents(data, context).restoreEvents(change.getRestoreEvents());
             case REDIRECT_DEVICES -> ownership.redirectDevices(change.getRedirectDevices());
             case PUT_FEEDER_LIMITS -> data.feederLimits.putLimits(change.getPutFeederLimits());
+            case PUT_TEMPERATURES -> data.timeSeries.mergeSeries(change.getPutTemperatures(), context.timeMillis());
             case PUT_PROGRAM -> data.programs.putProgram(change.getPutProgram(), context);
             case ADD_RESTRICTION ->
                 result.mergeFrom(new RestrictionApplier(data, context)
