@@ -18,6 +18,8 @@ import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.readings.RegisterStore;
+import io.gridshed.core.readings.proto.BoundaryRegister;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
@@ -32,6 +34,7 @@ import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.FakeControlPlane;
 import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.server.node.SystemTimeSource;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -252,6 +255,40 @@ class ReadingsLogTest {
         assertThatThrownBy(
                         () -> createStateMachine(new ReadingGrid(60), results).restoreSnapshot(snapshot))
                 .hasMessageContaining("reading_interval_s=300");
+    }
+
+    @Test
+    void keepsTheFirstRegisterOfTheLatestBoundaryAcrossASnapshot() throws IOException {
+        RegisterStore registers = createRegisterStore(log);
+        BoundaryRegister expected = BoundaryRegister.newBuilder()
+                .setDeviceIndex(3)
+                .setBoundaryMillis(toMillis(2))
+                .setEnergyWattHours(70)
+                .setIsInterpolated(true)
+                .build();
+        assertThat(registers.storeRegister(expected).join()).isEqualTo(expected);
+        assertThat(registers
+                        .storeRegister(
+                                expected.toBuilder().setEnergyWattHours(71).build())
+                        .join())
+                .isEqualTo(expected);
+        assertThat(registers
+                        .storeRegister(expected.toBuilder()
+                                .setBoundaryMillis(toMillis(1))
+                                .build())
+                        .join())
+                .isEqualTo(expected);
+        ReadingsStateMachine restored = createStateMachine(GRID, new LastEntryStateMachine());
+
+        log.restoreInto(restored, Files.createDirectory(directory.resolve("snapshot")));
+
+        RegisterStore restoredRegisters = createRegisterStore(new InMemoryLog(restored));
+        assertThat(restoredRegisters.loadRegister(3).join()).isEqualTo(expected);
+        assertThat(restoredRegisters.loadRegister(9).join().getBoundaryMillis()).isZero();
+    }
+
+    private static RegisterStore createRegisterStore(InMemoryLog target) {
+        return new LogRegisterStore(entry -> target.appendEntry(entry).thenApply(AppliedEntry::result));
     }
 
     private ReadingsStateMachine createStateMachine(ReadingGrid grid, ResultState resultState) throws IOException {
