@@ -80,8 +80,14 @@ final class LocalActionMerger {
     private void mergeCancel(String region, LocalAuditRecord record) {
         LocalCancel cancel = record.getAction().getCancel();
         EventTable events = center.getEvents();
-        long hardEndMillis = record.getTimeMillis() + cancel.getRampMillis();
-        cancel.getEventIdsList().forEach(eventId -> events.recordLocalCancel(eventId, region, hardEndMillis));
+        for (int index = 0; index < cancel.getEventIdsCount(); index++) {
+            events.recordLocalCancel(
+                    cancel.getEventIds(index),
+                    region,
+                    index < record.getCancelHardEndsMillisCount()
+                            ? record.getCancelHardEndsMillis(index)
+                            : record.getTimeMillis() + cancel.getRampMillis());
+        }
         for (int index = 0; index < record.getCancelledRevisionsCount(); index++) {
             events.recordAppliedRevision(cancel.getEventIds(index), region, record.getCancelledRevisions(index));
         }

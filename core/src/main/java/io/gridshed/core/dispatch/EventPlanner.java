@@ -79,9 +79,9 @@ record EventPlanner(
     CapacityQuote.Builder createQuote() {
         List<PlanGrid> grids = PlanSchedule.listGrids(spec, nowMillis, settings);
         PlanSolver solver = createSolver(grids.getFirst(), Progress.NONE);
-        EventPlan.Builder plan = solvePlan(solver);
+        EventPlan.Builder plan = solvePlan(grids.getFirst(), solver);
         for (PlanGrid grid : grids.subList(1, grids.size())) {
-            EventPlan.Builder later = solvePlan(createSolver(grid, Progress.NONE));
+            EventPlan.Builder later = solvePlan(grid, createSolver(grid, Progress.NONE));
             if (!plan.getHasShortfall()) {
                 plan.setHasShortfall(later.getHasShortfall())
                         .setSustainableUntilMillis(later.getSustainableUntilMillis());
@@ -145,7 +145,7 @@ record EventPlanner(
     }
 
     static void setPlan(RoundEntry.Builder round, EventPlan plan) {
-        round.getControllerStateBuilder().setPlan(plan);
+        round.getControllerStateBuilder().setPlan(plan).setReturnForecast(plan.getReturnForecast());
         if (plan.getHasShortfall()) {
             round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
         }
@@ -163,7 +163,7 @@ record EventPlanner(
 
     private EventPlan planRemainder(Progress progress) {
         PlanGrid grid = PlanSchedule.listGrids(spec, nowMillis, settings).getFirst();
-        EventPlan.Builder plan = solvePlan(createSolver(grid, progress));
+        EventPlan.Builder plan = solvePlan(grid, createSolver(grid, progress));
         if (hasPresentShortfall(progress.measurement())) {
             // A measured shortfall outranks the model.
             double deliverableWatts = getPeakWatts()
@@ -179,8 +179,15 @@ record EventPlanner(
         return measurement.getShortfallWatts() > (1 - PlanSolver.SUSTAINABLE_FRACTION) * spec.getTargetWatts();
     }
 
-    private EventPlan.Builder solvePlan(PlanSolver solver) {
-        return solver.createPlan(getPeakWatts()).setTimeMillis(nowMillis);
+    private EventPlan.Builder solvePlan(PlanGrid grid, PlanSolver solver) {
+        PlanSolver.Solution solution = solver.createPlan(getPeakWatts());
+        EventSpec planned = spec.toBuilder()
+                .setEndMillis(grid.endMillis())
+                .setRestoreWindowMillis(EventSteps.getWholeSpec(spec).getRestoreWindowMillis())
+                .build();
+        new ReturnPlanner(state, settings, planned, pools.strata())
+                .addReturn(solution.plan(), solution.first(), solution.last());
+        return solution.plan().setTimeMillis(nowMillis);
     }
 
     private double getPeakWatts() {
@@ -219,6 +226,7 @@ record EventPlanner(
                     ? strata.getSurveyedLoadRatio(type)
                     : trace.getLast().getLoadRatio();
             types.add(new TypeInputs(
+                    type,
                     model.getTypeModel(type),
                     model.getTypeModel(type).createForecast(grid.startMillis(), loadRatio),
                     trace,

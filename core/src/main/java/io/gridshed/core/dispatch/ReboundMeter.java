@@ -107,7 +107,7 @@ public final class ReboundMeter {
         return kept;
     }
 
-    private static long getEndMillis(RegionEvent event, DispatchSettings settings) {
+    static long getEndMillis(RegionEvent event, DispatchSettings settings) {
         long returnMillis =
                 event.assignedDevices().isEmpty() ? event.changes().getLast().timeMillis() : event.getHardEndMillis();
         long beginMillis = event.controllerState().getTracesList().stream()

@@ -3,6 +3,7 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.region.DeviceOffsets;
 import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventSpec;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
             EventSpec spec = revision.spec();
             if (previous == null
                     || spec.getEndMillis() != previous.getEndMillis()
-                    || spec.getRestoreWindowMillis() != previous.getRestoreWindowMillis()) {
+                    || ReturnLimitShares.getMinWindowMillis(spec) != ReturnLimitShares.getMinWindowMillis(previous)) {
                 endRevisions.add(revision);
             }
             previous = spec;
@@ -74,7 +75,7 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
             }
             EventSpec spec = revision.spec();
             long restoreMillis = DeviceOffsets.getRestoreMillis(
-                    spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis());
+                    spec.getEventId(), deviceIndex, spec.getEndMillis(), ReturnLimitShares.getMinWindowMillis(spec));
             if (restoreMillis <= limitEndMillis) {
                 rotationMillis = NO_ROTATION;
                 continue;
@@ -104,11 +105,12 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
             double windowFraction,
             DispatchSettings settings) {
         long roundMillis = settings.roundInterval().toMillis();
-        long overrunMillis = RegionEvent.computeScheduledHardEndMillis(spec) - limitEndMillis;
+        long overrunMillis = spec.getEndMillis() + ReturnLimitShares.getMinWindowMillis(spec) - limitEndMillis;
         if (overrunMillis <= 0) {
             return 1;
         }
-        double affectedFraction = Math.min(1, (double) overrunMillis / Math.max(1, spec.getRestoreWindowMillis()));
+        double affectedFraction =
+                Math.min(1, (double) overrunMillis / Math.max(1, ReturnLimitShares.getMinWindowMillis(spec)));
         double windowMillis = computeWindowMillis(limitMillis, limitEndMillis - beginMillis, windowFraction, settings);
         double remainingFraction = Math.max(
                 computeLeadProbability(windowMillis, limitEndMillis - timeMillis, roundMillis),
@@ -136,7 +138,7 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
     /** Shortens the window to the time by which the hard end exceeds the limit, which keeps the restore window's rate. */
     private static double computeFinalWindowMillis(
             EventSpec spec, long limitEndMillis, double windowMillis, long roundMillis) {
-        long overrunMillis = RegionEvent.computeScheduledHardEndMillis(spec) - limitEndMillis;
+        long overrunMillis = spec.getEndMillis() + ReturnLimitShares.getMinWindowMillis(spec) - limitEndMillis;
         return Math.min(windowMillis, (double) Math.max(overrunMillis, MINIMUM_ROUND_COUNT * roundMillis));
     }
 

@@ -8,6 +8,7 @@ import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.EventPhase;
@@ -195,6 +196,12 @@ public final class RoundPlanner {
                             nowMillis)
                     .addPlan(event, inputs, round);
         }
+        // It never falls, because each change commands every assigned device again.
+        round.getControllerStateBuilder()
+                .setLeaseStaggerMillis(Math.max(
+                        event.controllerState().getLeaseStaggerMillis(),
+                        new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis((double)
+                                round.getControllerState().getReturnForecast().getPresentReturnWatts())));
         int unshownCount = added.getCardinality()
                 + released.getCardinality()
                 + inputs.samples().stream()
@@ -212,9 +219,19 @@ public final class RoundPlanner {
         return round.build();
     }
 
-    /** Returns the present measurement of an event that has stopped running. It waits for the other nodes. */
+    /** Returns the next measurement of an event that has stopped running, with the releases of a controlled return. */
     public RoundEntry measureRebound(RegionEvent event, long nowMillis) {
-        return ReboundMeter.measureRebound(observations, event, getModel(nowMillis), nowMillis, settings);
+        RoundEntry.Builder entry =
+                ReboundMeter.measureRebound(observations, event, getModel(nowMillis), nowMillis, settings).toBuilder();
+        new ReturnController(
+                        state,
+                        getModel(nowMillis),
+                        settings,
+                        event,
+                        entry.getControllerState().getTracesList(),
+                        nowMillis)
+                .controlReturn(entry);
+        return entry.build();
     }
 
     private RoundInputs surveyInputs(RegionEvent event, long nowMillis, long orderKey) {

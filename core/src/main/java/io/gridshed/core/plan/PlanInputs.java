@@ -1,6 +1,7 @@
 package io.gridshed.core.plan;
 
 import io.gridshed.core.plan.proto.TracePoint;
+import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import java.util.function.DoubleFunction;
 import java.util.function.DoubleUnaryOperator;
@@ -42,6 +43,7 @@ public record PlanInputs(
      * @param lateWatts by step, the devices that have become eligible since the plan's start, as when a rest ends
      */
     public record TypeInputs(
+            DeviceType type,
             TypeModel model,
             LoadForecast forecast,
             List<TracePoint> trace,

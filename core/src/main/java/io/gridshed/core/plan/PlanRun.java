@@ -54,6 +54,14 @@ final class PlanRun {
         return targetWatts == 0 ? shedWatts : targetWatts - missingWatts;
     }
 
+    /** Returns the devices as of the end of {@code step}, which must be the last one that was run. */
+    ReturnModel createReturnModel(int step) {
+        return new ReturnModel(
+                types.stream().map(TypeRun::getState).toList(),
+                inputs.grid().getStartMillis(step + 1),
+                inputs.hourMillis());
+    }
+
     /** Returns whether the last step missed its target. */
     boolean hasShortfall() {
         return missingWatts > TOLERANCE_WATTS;

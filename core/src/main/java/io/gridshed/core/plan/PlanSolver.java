@@ -1,5 +1,7 @@
 package io.gridshed.core.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.gridshed.core.plan.PlanInputs.TypeInputs;
 import io.gridshed.core.plan.PlanRun.Policy;
 import io.gridshed.core.plan.proto.EventPlan;
@@ -40,6 +42,9 @@ public final class PlanSolver {
     private final double maximumWatts;
     /** The variance of the load of all usable devices at the end, if each is either off or at its rated power. */
     private double loadVariance;
+
+    /** A plan up to the event's end, with the devices after its first step and after its last. */
+    public record Solution(EventPlan.Builder plan, ReturnModel first, ReturnModel last) {}
 
     public PlanSolver(PlanInputs inputs) {
         this.inputs = inputs;
@@ -89,7 +94,7 @@ public final class PlanSolver {
     }
 
     /** Returns the plan for a peak target of {@code targetWatts}. */
-    public EventPlan.Builder createPlan(double targetWatts) {
+    public Solution createPlan(double targetWatts) {
         double windowFraction = selectWindow(findUpperBoundWatts(targetWatts));
         double expectedWatts = findCapacityWatts(Policy.UNRESTRICTED, findUpperBoundWatts(targetWatts));
         var policy = new Policy(computeSpareFraction(expectedWatts), true);
@@ -109,24 +114,24 @@ public final class PlanSolver {
                 .setHasShortfall(heldStepCount < grid.eventStepCount())
                 .setUnmeasuredFraction(unmeasuredFraction);
         var run = new PlanRun(inputs, initialTypes, policy, targetWatts);
-        for (int step = 0; step < grid.getStepCount(); step++) {
+        ReturnModel first = null;
+        for (int step = 0; step < grid.eventStepCount(); step++) {
             double stepTargetWatts = targetWatts * targetFractions[step];
             float shedWatts = (float) run.runStep(step, stepTargetWatts, correctionWatts[step]);
             int lastIndex = plan.getShedWattsCount() - 1;
-            boolean isInEvent = step < grid.eventStepCount();
-            if (isInEvent
-                    && step > 0
+            if (step == 0) {
+                first = run.createReturnModel(step);
+            }
+            if (step > 0
                     && targetFractions[step] == targetFractions[step - 1]
                     && shedWatts == plan.getShedWatts(lastIndex)) {
                 plan.setDurationMillis(lastIndex, plan.getDurationMillis(lastIndex) + grid.getDurationMillis(step));
                 continue;
             }
             plan.addDurationMillis(grid.getDurationMillis(step)).addShedWatts(shedWatts);
-            if (isInEvent) {
-                plan.addTargetWatts((float) stepTargetWatts);
-            }
+            plan.addTargetWatts((float) stepTargetWatts);
         }
-        return plan;
+        return new Solution(plan, requireNonNull(first), run.createReturnModel(grid.eventStepCount() - 1));
     }
 
     /** Returns the mean shed in each hour, or 0 if it is negative, if every device were commanded as early as possible. */

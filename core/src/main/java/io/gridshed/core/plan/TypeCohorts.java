@@ -1,5 +1,6 @@
 package io.gridshed.core.plan;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -7,6 +8,7 @@ import java.util.List;
 final class TypeCohorts {
     private static final double NEGLIGIBLE_WATTS = 1e-6;
     private static final double REPAID_FRACTION = 0.999;
+    private static final int COARSE_COHORT_COUNT = 8;
 
     /** Devices that were added together, and are still curtailed. */
     static final class Curtailed {
@@ -72,6 +74,38 @@ final class TypeCohorts {
         copy.releasingWatts = releasingWatts;
         copy.releasingWattHours = releasingWattHours;
         return copy;
+    }
+
+    /** Returns a copy in which cohorts of similar age are merged, for a simulation that is repeated many times. */
+    TypeCohorts copyCoarseState() {
+        TypeCohorts copy = copyState();
+        List<Curtailed> parts = copy.curtailed.stream()
+                .filter(cohort -> cohort.ratedWatts > NEGLIGIBLE_WATTS)
+                .toList();
+        double toleranceHours =
+                parts.stream().mapToDouble(cohort -> cohort.ageHours).max().orElse(0) / COARSE_COHORT_COUNT;
+        copy.curtailed.clear();
+        for (Curtailed part : parts) {
+            Curtailed last = Iterables.getLast(copy.curtailed, null);
+            if (last == null || Math.abs(last.ageHours - part.ageHours) > toleranceHours / 2) {
+                copy.curtailed.add(part);
+                continue;
+            }
+            last.ratedWatts += part.ratedWatts;
+            last.ageHours += (part.ageHours - last.ageHours) * part.ratedWatts / last.ratedWatts;
+            last.demandHours += (part.demandHours - last.demandHours) * part.ratedWatts / last.ratedWatts;
+            last.deferredHours = response.getDeferredHours(last.demandHours);
+        }
+        return copy;
+    }
+
+    /** Returns the energy that the curtailed devices would draw again if they were released now. */
+    double getPaybackWattHours() {
+        return response.gain()
+                * response.paybackRatio()
+                * curtailed.stream()
+                        .mapToDouble(cohort -> cohort.ratedWatts * cohort.deferredHours)
+                        .sum();
     }
 
     /** Returns a cohort that is not yet among {@link #curtailed}. Another event may have deferred {@code demandHours} of it. */

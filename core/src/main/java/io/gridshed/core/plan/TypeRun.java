@@ -101,6 +101,10 @@ final class TypeRun {
         return stepReboundWatts;
     }
 
+    ReturnModel.TypeState getState() {
+        return new ReturnModel.TypeState(inputs.type(), cohorts, inputs.forecast());
+    }
+
     double getCommandedWatts(int step) {
         double watts = 0;
         Interval interval = intervals.get(step);

@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
  * these times differ from the newest specification if that arrived late. Immutable.
  */
 public final class CommandTimes {
-    /** From {@code timeMillis} on, devices return within {@code windowMillis} after {@code startMillis}. */
-    private record Restore(long timeMillis, long startMillis, long windowMillis, boolean isCancel) {}
+    /** From {@code timeMillis} on, devices return within {@code windowMillis} after {@code startMillis}, and none within {@code delayMillis}. */
+    private record Restore(long timeMillis, long startMillis, long windowMillis, long delayMillis, boolean isCancel) {}
 
     private final RegionEvent event;
     private final List<EventRevision> revisions;
@@ -34,8 +34,8 @@ public final class CommandTimes {
             if (previous == null
                     || spec.getEndMillis() != previous.getEndMillis()
                     || spec.getRestoreWindowMillis() != previous.getRestoreWindowMillis()) {
-                restores.add(
-                        new Restore(revision.timeMillis(), spec.getEndMillis(), spec.getRestoreWindowMillis(), false));
+                restores.add(new Restore(
+                        revision.timeMillis(), spec.getEndMillis(), spec.getRestoreWindowMillis(), 0, false));
             }
             previous = spec;
         }
@@ -44,7 +44,12 @@ public final class CommandTimes {
             if (revision.cancelMillis() != 0) {
                 long rampMillis =
                         revision.timeMillis() + revision.spec().getCancelRampMillis() - revision.cancelMillis();
-                restores.add(new Restore(revision.timeMillis(), revision.cancelMillis(), rampMillis, true));
+                restores.add(new Restore(
+                        revision.timeMillis(),
+                        revision.cancelMillis(),
+                        rampMillis,
+                        Math.min(rampMillis, revision.spec().getCancelDelayMillis()),
+                        true));
             }
         }
     }
@@ -104,7 +109,10 @@ public final class CommandTimes {
     /** Returns when the event's end or cancel ended the curtailment of a device that was not released before. */
     public long getRestoreMillis(int deviceIndex) {
         return followRestores(restore -> DeviceOffsets.getRestoreMillis(
-                event.getEventId(), deviceIndex, restore.startMillis, restore.windowMillis));
+                event.getEventId(),
+                deviceIndex,
+                restore.startMillis + restore.delayMillis,
+                restore.windowMillis - restore.delayMillis));
     }
 
     /** Returns when a device that {@code release} names returned. In a restore window or a ramp, that is earlier. */

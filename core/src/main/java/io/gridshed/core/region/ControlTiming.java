@@ -21,6 +21,9 @@ public final class ControlTiming {
 
     public static final Duration LEASE_STAGGER = Duration.ofMinutes(5);
 
+    /** A load that needs a longer stagger to keep the ramp limit gets up to this one. Its leases then end earlier, never later. */
+    public static final Duration MAX_LEASE_STAGGER = Duration.ofMinutes(10);
+
     /** The longest time for which a device stays curtailed after the last command that it received. */
     public static final Duration MAX_LEASE = MIN_LEASE.plus(LEASE_STAGGER);
 

@@ -12,7 +12,18 @@ public final class DeviceOffsets {
 
     private DeviceOffsets() {}
 
-    static long getLeaseEndMillis(String eventId, int deviceIndex, long leaseStartMillis) {
+    /**
+     * @param staggerMillis 0 for {@link ControlTiming#LEASE_STAGGER}. Any other value also selects the offset of the restore
+     *     time, so that the rates of a restore window and of expiring leases do not add up.
+     */
+    static long getLeaseEndMillis(String eventId, int deviceIndex, long leaseStartMillis, long staggerMillis) {
+        if (staggerMillis != 0) {
+            return getRestoreMillis(
+                    eventId,
+                    deviceIndex,
+                    leaseStartMillis + ControlTiming.MAX_LEASE.toMillis() - staggerMillis,
+                    staggerMillis);
+        }
         return leaseStartMillis
                 + ControlTiming.MIN_LEASE.toMillis()
                 + scaleOffset(

@@ -113,7 +113,12 @@ final class EventLifecycle {
     /** Cancels whatever the revision of {@code cancel} is. A repeated cancel can only bring the finish forward. */
     void cancelEvent(EventSpec request, boolean isLocal) {
         TrackedEvent tracked = data.events.findEvent(request.getEventId()).orElse(null);
-        EventSpec cancel = tracked == null ? request : limitRamp(tracked.event(), request);
+        EventSpec cancel = tracked == null
+                ? request
+                : limitRamp(
+                        tracked.event(),
+                        new RampBudget(data.events.getEvents(), tracked.event().getSpec())
+                                .scheduleCancel(tracked.event(), request, context.timeMillis()));
         if (tracked == null) {
             var tombstone = new EventRevision(
                     context.logIndex(),
@@ -143,13 +148,20 @@ final class EventLifecycle {
             data.events.putEvent(tracked.withRevision(deriveRevision(event, spec.build(), event.getPhase())));
             return;
         }
+        long cancelMillis = isFirstCancel ? context.timeMillis() : event.getCancelMillis();
         boolean isImmediate = finishMillis == context.timeMillis();
         TrackedEvent cancelled = tracked.withRevision(new EventRevision(
                 context.logIndex(),
                 context.timeMillis(),
-                spec.setCancelRampMillis(cancel.getCancelRampMillis()).build(),
+                spec.setCancelRampMillis(cancel.getCancelRampMillis())
+                        .setCancelDelayMillis(Math.clamp(
+                                finishMillis - cancelMillis,
+                                0,
+                                (isFirstCancel ? cancel : event.getSpec()).getCancelDelayMillis()))
+                        .setCancelReturnWatts(cancel.getCancelReturnWatts())
+                        .build(),
                 isImmediate ? EventPhase.EVENT_PHASE_FINISHED : EventPhase.EVENT_PHASE_RESTORING,
-                isFirstCancel ? context.timeMillis() : event.getCancelMillis(),
+                cancelMillis,
                 isLocal || event.isCancelledLocally()));
         data.events.putEvent(
                 isImmediate
@@ -278,8 +290,8 @@ final class EventLifecycle {
                 .withSchedule(createSchedule(spec, context.timeMillis()));
     }
 
-    /** Sends the earlier begin to {@code devices}, which were assigned before the round that has raised the event's lead. */
-    TrackedEvent advanceBegin(TrackedEvent tracked, RoaringBitmap devices, long previousBeginMillis) {
+    /** Commands {@code devices} again, which were assigned before the round that has changed the lead or the lease stagger. */
+    TrackedEvent updateCommands(TrackedEvent tracked, RoaringBitmap devices, long previousBeginMillis) {
         RegionEvent event = tracked.event();
         return reissueCommands(
                 tracked.withRevision(deriveRevision(event, event.getSpec(), event.getPhase())),
@@ -305,6 +317,7 @@ final class EventLifecycle {
                     .setEventRevision(spec.getRevision())
                     .setActions(spec.hasActions() ? spec.getActions() : shadow.getActions())
                     .setLeaseStartMillis(leaseStartMillis)
+                    .setLeaseStaggerMillis(tracked.event().controllerState().getLeaseStaggerMillis())
                     .setRestoreStartMillis(spec.getEndMillis())
                     .setRestoreWindowMillis(spec.getRestoreWindowMillis());
             if (isBeginChanged) {
@@ -336,11 +349,12 @@ final class EventLifecycle {
     private TrackedEvent startRamp(TrackedEvent tracked, long finishMillis) {
         RegionEvent event = tracked.event();
         // A second, shorter ramp keeps the first one's start, so that no device's release time moves later.
+        long startMillis = event.getCancelMillis() + event.getSpec().getCancelDelayMillis();
         Shadow ramp = context.createShadow(ShadowKind.SHADOW_KIND_RAMP)
                 .setEventId(event.getEventId())
                 .setEventRevision(event.getSpec().getRevision())
-                .setRestoreStartMillis(event.getCancelMillis())
-                .setRestoreWindowMillis(finishMillis - event.getCancelMillis())
+                .setRestoreStartMillis(startMillis)
+                .setRestoreWindowMillis(finishMillis - startMillis)
                 .build();
         // The duration limit stays in the shadow, for an event that takes the device during the ramp.
         data.shadows.reissueCommands(

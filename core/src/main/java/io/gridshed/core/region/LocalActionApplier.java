@@ -2,6 +2,7 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LocalAction;
 import io.gridshed.core.region.proto.LocalAuditRecord;
@@ -78,7 +79,8 @@ final class LocalActionApplier {
                 record.getActionBuilder().setCancel(cancel);
 
                 cancel.getEventIdsList()
-                        .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId)));
+                        .forEach(eventId -> record.addCancelledRevisions(findEffectiveRevision(eventId))
+                                .addCancelHardEndsMillis(findRampEndMillis(eventId, cancel)));
             }
             case ADD_RESTRICTION -> addRestriction(action.getAddRestriction(), record);
             case REMOVE_RESTRICTIONS ->
@@ -92,6 +94,17 @@ final class LocalActionApplier {
             case ACTION_NOT_SET -> throw new IllegalStateException("An empty local action passed validation");
         }
         return data.auditLog.appendRecord(record);
+    }
+
+    private long findRampEndMillis(String eventId, LocalCancel cancel) {
+        long requestedMillis = context.timeMillis() + cancel.getRampMillis();
+        return data.events
+                .findEvent(eventId)
+                .filter(tracked -> tracked.event().getPhase() != EventPhase.EVENT_PHASE_FINISHED)
+                .map(_ -> Math.max(
+                        requestedMillis,
+                        data.events.getStagedEvent(eventId).event().getHardEndMillis()))
+                .orElse(requestedMillis);
     }
 
     private int findEffectiveRevision(String eventId) {
@@ -139,6 +152,7 @@ final class LocalActionApplier {
                     .setEventId(eventId)
                     .setIsCancelled(true)
                     .setCancelRampMillis(cancel.getRampMillis())
+                    .setIsCancelRampLimited(cancel.getIsRampLimited())
                     .build();
             lifecycle.cancelEvent(spec, true);
         }

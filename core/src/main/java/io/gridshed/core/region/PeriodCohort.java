@@ -16,7 +16,8 @@ public record PeriodCohort(CurtailmentPeriod period, RoaringBitmap devices) {
     public long getEndMillis(int deviceIndex) {
         String eventId = period.getEventId();
         long endMillis = Math.min(
-                DeviceOffsets.getLeaseEndMillis(eventId, deviceIndex, period.getLeaseStartMillis()),
+                DeviceOffsets.getLeaseEndMillis(
+                        eventId, deviceIndex, period.getLeaseStartMillis(), period.getLeaseStaggerMillis()),
                 DeviceOffsets.getRestoreMillis(
                         eventId, deviceIndex, period.getRestoreStartMillis(), period.getRestoreWindowMillis()));
         if (isRamp()) {

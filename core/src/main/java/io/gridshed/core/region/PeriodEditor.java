@@ -54,6 +54,7 @@ final class PeriodEditor {
                         .setStartMillis(Math.max(timeMillis, curtailment.getNotBeforeMillis()))
                         .setStartByMillis(curtailment.getStartByMillis())
                         .setLeaseStartMillis(curtailment.getLeaseStartMillis())
+                        .setLeaseStaggerMillis(curtailment.getLeaseStaggerMillis())
                         .setRestoreStartMillis(curtailment.getRestoreStartMillis())
                         .setRestoreWindowMillis(curtailment.getRestoreWindowMillis())
                         .setMaxEndMillis(curtailment.getLimitEndMillis())

@@ -1,11 +1,14 @@
 package io.gridshed.core.region;
 
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Applies a measurement of an event that has stopped running. It changes nothing that a command or a result depends on. */
+/** Applies a measurement of an event that has stopped running. It may release devices, and never adds one. */
 final class ReboundApplier {
     private ReboundApplier() {}
 
@@ -26,13 +29,30 @@ final class ReboundApplier {
                     "Cannot apply a rebound measurement of event_id=%s at time_millis=%d: the event runs, or has a newer measurement"
                             .formatted(entry.getEventId(), measured.getTimeMillis()));
         }
-        data.events.putEvent(tracked.withControllerState(event.controllerState().toBuilder()
-                .clearPlan()
-                .clearTraces()
-                .addAllTraces(measured.getTracesList())
-                .clearReboundMeasurements()
-                .addAllReboundMeasurements(measured.getReboundMeasurementsList())
-                .build()));
+        data.events.putEvent(releaseDevices(data, context, tracked, Bitmaps.decodeBitmap(entry.getReleasedDevices()))
+                .withControllerState(event.controllerState().toBuilder()
+                        .setReturnForecast(measured.getReturnForecast())
+                        .clearPlan()
+                        .clearTraces()
+                        .addAllTraces(measured.getTracesList())
+                        .clearReboundMeasurements()
+                        .addAllReboundMeasurements(measured.getReboundMeasurementsList())
+                        .build()));
         return context.createResult().build();
+    }
+
+    /** After a cancel, its ramp decides. The next time advance finishes an occurrence whose last device has returned. */
+    private static TrackedEvent releaseDevices(
+            RegionData data, EntryContext context, TrackedEvent tracked, RoaringBitmap devices) {
+        if (context.epoch() == 0
+                || tracked.event().getCancelMillis() != 0
+                || !RoaringBitmap.intersects(devices, tracked.event().assignedDevices())) {
+            return tracked;
+        }
+        TrackedEvent changed =
+                data.events.releaseDevices(tracked, devices, AssignmentCause.ASSIGNMENT_CAUSE_EVENT_END, context);
+        return changed.event().assignedDevices().isEmpty()
+                ? changed.withSchedule(changed.schedule().toBuilder().setFinishMillis(context.timeMillis()))
+                : changed;
     }
 }

@@ -159,7 +159,7 @@ public record RegionEvent(
 
     /**
      * Returns the event as it was after the entry at {@code controlIndex}, or nothing if it did not exist then. The
-     * result has a design and a lead only if a device had been selected. It has no other controller state. Its periods
+     * result has a design and a lead only if a device had been selected. Its other controller state is only the present lease stagger. Its periods
      * are the present ones, which no entry changes before its own time.
      */
     public Optional<RegionEvent> findAsOf(long controlIndex) {
@@ -187,6 +187,7 @@ public record RegionEvent(
                 ControllerState.newBuilder()
                         .setLeadMillis(selected.isEmpty() ? 0 : getLeadMillis(controlIndex))
                         .setLeadLogIndex(controllerState.getLeadLogIndex())
+                        .setLeaseStaggerMillis(controllerState.getLeaseStaggerMillis())
                         .setEarlierLeadMillis(controllerState.getEarlierLeadMillis())
                         .build(),
                 assigned,
@@ -207,7 +208,8 @@ public record RegionEvent(
                 : Math.max(revision.timeMillis(), changes.get(changeCount - 1).timeMillis());
         EventSpec spec = revision.spec();
         return Math.min(
-                DeviceOffsets.getLeaseEndMillis(spec.getEventId(), deviceIndex, leaseStartMillis),
+                DeviceOffsets.getLeaseEndMillis(
+                        spec.getEventId(), deviceIndex, leaseStartMillis, controllerState.getLeaseStaggerMillis()),
                 DeviceOffsets.getRestoreMillis(
                         spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis()));
     }

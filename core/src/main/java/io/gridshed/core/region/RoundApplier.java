@@ -88,9 +88,9 @@ final class RoundApplier {
         TrackedEvent changed = recordRound(tracked, added, released)
                 .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT));
         data.events.putEvent(
-                raisesLead(event)
+                raisesLead(event) || changesLeaseStagger(event)
                         ? new EventLifecycle(data, context)
-                                .advanceBegin(
+                                .updateCommands(
                                         changed,
                                         RoaringBitmap.andNot(event.assignedDevices(), released),
                                         CommandTimes.getPlannedBeginMillis(event))
@@ -105,6 +105,13 @@ final class RoundApplier {
         return !event.selectedDevices().isEmpty()
                 && round.getControllerState().getLeadMillis()
                         > event.controllerState().getLeadMillis();
+    }
+
+    /** That is no renewal, because it shortens some leases, and a device may miss it. */
+    private boolean changesLeaseStagger(RegionEvent event) {
+        return !event.assignedDevices().isEmpty()
+                && round.getControllerState().getLeaseStaggerMillis()
+                        != event.controllerState().getLeaseStaggerMillis();
     }
 
     /** Returns the round's state with the history of the lead, which results need. */
@@ -248,6 +255,7 @@ final class RoundApplier {
                 .setRestoreStartMillis(spec.getEndMillis())
                 .setRestoreWindowMillis(spec.getRestoreWindowMillis())
                 .setLimitEndMillis(limitEndMillis)
+                .setLeaseStaggerMillis(round.getControllerState().getLeaseStaggerMillis())
                 .setStartByMillis(startByMillis)
                 .build();
     }

@@ -144,8 +144,8 @@ public final class ShadowCursor implements DesiredStateView {
         if (!isCurtailment()) {
             return 0;
         }
-        long leaseEndMillis =
-                DeviceOffsets.getLeaseEndMillis(shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis());
+        long leaseEndMillis = DeviceOffsets.getLeaseEndMillis(
+                shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis(), shadow.getLeaseStaggerMillis());
         return Math.min(
                 leaseEndMillis, Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), shadow.getLimitEndMillis()));
     }

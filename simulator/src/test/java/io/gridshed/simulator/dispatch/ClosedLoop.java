@@ -46,6 +46,9 @@ final class ClosedLoop {
     final Map<String, LoopRegion> regions = new LinkedHashMap<>();
     final List<Sample> samples = new ArrayList<>();
 
+    /** In watts per minute, by region. Empty: no limit. */
+    Map<String, Long> rampShares = Map.of();
+
     private final Map<String, EventSpec> specs = new TreeMap<>();
     private long originMillis;
     private int timeSeconds;
@@ -134,7 +137,10 @@ final class ClosedLoop {
 
     void cancelEvent(String eventId, int rampSeconds) {
         deliverSpec(
-                specs.get(eventId).toBuilder().setIsCancelled(true).setCancelRampMillis(rampSeconds * 1000L),
+                specs.get(eventId).toBuilder()
+                        .setIsCancelled(true)
+                        .setIsCancelRampLimited(true)
+                        .setCancelRampMillis(rampSeconds * 1000L),
                 Maps.transformValues(regions, _ -> 0L));
     }
 
@@ -210,7 +216,11 @@ final class ClosedLoop {
     private void deliverSpec(EventSpec.Builder spec, Map<String, Long> shares) {
         specs.put(spec.getEventId(), spec.setRevision(spec.getRevision() + 1).build());
         shares.forEach((region, shareWatts) -> regions.get(region)
-                .deliverSpec(spec.clone().setTargetWatts(shareWatts).build()));
+                .deliverSpec(spec.clone()
+                        .setTargetWatts(shareWatts)
+                        .setTotalTargetWatts(spec.getTargetWatts())
+                        .setRampShareWattsPerMinute(rampShares.getOrDefault(region, 0L))
+                        .build()));
     }
 
     private void recordSample() {

@@ -1,0 +1,118 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.plan.ReturnModel;
+import io.gridshed.core.plan.proto.FeederExcess;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A feeder that has a rebound limit, and its part of an event's rebound. Selection and the order of return are random, so
+ * a feeder that returns over some window has that fraction of what the whole region would have.
+ *
+ * @param devices the event's devices on the feeder
+ * @param limitWatts the event's part of the feeder's limit
+ * @param noiseWatts by how much the rebound of these few devices can exceed its expectation
+ */
+record FeederShare(String feeder, RoaringBitmap devices, double fraction, double limitWatts, double noiseWatts) {
+    private static final int MAXIMUM_EXCESS_COUNT = 10;
+
+    /** In rated powers: 2.5 standard deviations of the difference of two loads that are each on half of the time. */
+    private static final double NOISE_RATIO = 1.75;
+
+    /**
+     * Returns the limited feeders that have some of {@code devices}.
+     *
+     * @param devices the selected devices or, before the selection, the candidates
+     * @param model the devices at the end of {@code spec}
+     */
+    static List<FeederShare> listShares(
+            RegionState state, DispatchSettings settings, EventSpec spec, RoaringBitmap devices, ReturnModel model) {
+        Map<String, Long> limits = state.getFeederLimits();
+        if (limits.isEmpty()) {
+            return List.of();
+        }
+        DeviceRegistry registry = state.getRegistry();
+        var totalRatedWatts = new double[DeviceType.ALL.size()];
+        devices.forEach((int deviceIndex) ->
+                totalRatedWatts[registry.getDeviceType(deviceIndex).ordinal()] += registry.getRatedWatts(deviceIndex));
+        double[] usedRatedWatts = DeviceType.ALL.stream()
+                .mapToDouble(model::getCurtailedRatedWatts)
+                .toArray();
+        double[] typeFractions =
+                DeviceType.ALL.stream().mapToDouble(model::getDeferredFraction).toArray();
+        RoaringBitmap usedByOthers = findOverlappingDevices(state, settings, spec);
+        List<FeederShare> shares = new ArrayList<>();
+        limits.forEach((feeder, limitWatts) -> {
+            RoaringBitmap all = state.findDevicesInScope(
+                    EventScope.newBuilder().addFeeders(feeder).build(), new RoaringBitmap());
+            RoaringBitmap members = RoaringBitmap.and(all, devices);
+            double fraction = 0;
+            double usedCount = 0;
+            double variance = 0;
+            for (int deviceIndex : members.toArray()) {
+                int type = registry.getDeviceType(deviceIndex).ordinal();
+                double ratedWatts = registry.getRatedWatts(deviceIndex);
+                double probability = Math.min(1, usedRatedWatts[type] / Math.max(1, totalRatedWatts[type]));
+                fraction += typeFractions[type] * ratedWatts / Math.max(1, totalRatedWatts[type]);
+                usedCount += probability;
+                variance += probability * ratedWatts * ratedWatts;
+            }
+            if (fraction > 0) {
+                double ownFraction = usedCount / (usedCount + RoaringBitmap.andCardinality(all, usedByOthers));
+                shares.add(new FeederShare(
+                        feeder, members, fraction, ownFraction * limitWatts, NOISE_RATIO * Math.sqrt(variance)));
+            }
+        });
+        return shares;
+    }
+
+    /**
+     * Returns the largest excesses of {@code feeders}.
+     *
+     * @param regionPeakWatts the peak at the region's own rate of return, which no feeder exceeds
+     */
+    static List<FeederExcess> listExcesses(
+            List<FeederShare> feeders, EventSpec spec, WindowPeaks peaks, double regionPeakWatts) {
+        return feeders.stream()
+                .map(feeder -> {
+                    double peakWatts = Math.min(
+                            regionPeakWatts,
+                            peaks.getPeakWatts(
+                                    Math.min(spec.getRestoreWindowMillis(), feeder.findWindowMillis(peaks))));
+                    return FeederExcess.newBuilder()
+                            .setFeeder(feeder.feeder)
+                            .setExcessWatts((long) (feeder.fraction * peakWatts - feeder.limitWatts))
+                            .build();
+                })
+                .filter(excess -> excess.getExcessWatts() > 0)
+                .sorted(Comparator.comparingLong(FeederExcess::getExcessWatts).reversed())
+                .limit(MAXIMUM_EXCESS_COUNT)
+                .toList();
+    }
+
+    /** Returns the window over which the feeder's devices have to return. */
+    long findWindowMillis(WindowPeaks peaks) {
+        return peaks.findWindowMillis(Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction);
+    }
+
+    /** Returns the devices of the other events that rebound between the end and the hard end of {@code spec}. */
+    private static RoaringBitmap findOverlappingDevices(RegionState state, DispatchSettings settings, EventSpec spec) {
+        return RoaringBitmap.or(state.getEvents().stream()
+                .filter(other -> !other.getEventId().equals(spec.getEventId())
+                        && !other.selectedDevices().isEmpty()
+                        && ReboundMeter.getEndMillis(other, settings) > spec.getEndMillis()
+                        && (!other.isRunning()
+                                || other.getSpec().getEndMillis() <= RegionEvent.computeScheduledHardEndMillis(spec)))
+                .map(RegionEvent::selectedDevices)
+                .iterator());
+    }
+}

@@ -1,0 +1,242 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.plan.ReturnModel;
+import io.gridshed.core.plan.proto.ResponseTrace;
+import io.gridshed.core.plan.proto.ReturnForecast;
+import io.gridshed.core.region.RampBudget;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.ReturnLimitShares;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.RoundEntry;
+import io.gridshed.protocol.message.DeviceType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Decides which devices of a controlled return to release ahead of their restore times. It only releases, so without it, as
+ * without a leader, every device still returns by its own command.
+ */
+final class ReturnController {
+    private static final double MARGIN_STANDARD_ERRORS = 1.5;
+
+    /** The schedule of the assigned devices is summed over this many equal parts of the remaining window. */
+    private static final int BUCKET_COUNT = 4096;
+
+    private final RegionState state;
+    private final FleetModel fleet;
+    private final DispatchSettings settings;
+    private final RegionEvent event;
+    private final EventSpec spec;
+    private final List<ResponseTrace> traces;
+    private final DueTimes dueTimes;
+    private final long nowMillis;
+
+    /** @param traces those of {@code event}, with a point at {@code nowMillis} */
+    ReturnController(
+            RegionState state,
+            FleetModel fleet,
+            DispatchSettings settings,
+            RegionEvent event,
+            List<ResponseTrace> traces,
+            long nowMillis) {
+        this.state = state;
+        this.fleet = fleet;
+        this.settings = settings;
+        this.event = event;
+        this.traces = traces;
+        this.nowMillis = nowMillis;
+        spec = event.getSpec();
+        dueTimes = DueTimes.fromSpec(spec, settings);
+    }
+
+    /** Adds the releases and the updated forecast to {@code entry}, which has the present measurement. */
+    void controlReturn(RoundEntry.Builder entry) {
+        RoundMeasurement measurement =
+                entry.getControllerState().getReboundMeasurementsList().getLast();
+        ReturnForecast.Builder forecast = updateForecast(measurement);
+        if (ReturnLimitShares.isControlled(spec)
+                && event.getCancelMillis() == 0
+                && nowMillis < dueTimes.getHardEndMillis()
+                && !event.assignedDevices().isEmpty()) {
+            entry.setReleasedDevices(Bitmaps.encodeBitmap(selectReleases(measurement, findHeldDevices(forecast))));
+        }
+        entry.getControllerStateBuilder().setReturnForecast(forecast);
+    }
+
+    private ReturnForecast.Builder updateForecast(RoundMeasurement measurement) {
+        ReturnForecast.Builder forecast = event.controllerState().getReturnForecast().toBuilder();
+        if (event.getCancelMillis() > Measurements.getNewest(event).getTimeMillis()) {
+            forecastCancel(forecast);
+        }
+        double provenWatts = -measurement.getShedWatts()
+                - 1.96 * measurement.getStandardErrorWatts()
+                - measurement.getUnobservedWatts();
+        forecast.setMeasuredReboundWatts(Math.max(forecast.getMeasuredReboundWatts(), (long) provenWatts))
+                .setPeakReboundWatts(Math.max(forecast.getPeakReboundWatts(), forecast.getMeasuredReboundWatts()))
+                .setReboundExcessWatts((long)
+                        Math.max(0, forecast.getPeakReboundWatts() - ReturnLimitShares.getReboundLimitWatts(spec)));
+        return event.assignedDevices().isEmpty() ? forecast.clearLeaseExcessWattsPerMinute() : forecast;
+    }
+
+    /** A cancel keeps no rebound limit, since it renews no lease. */
+    private void forecastCancel(ReturnForecast.Builder forecast) {
+        new RampBudget(state.getEvents(), spec).addRamp(forecast);
+        EventSpec cancelled = spec.toBuilder()
+                .clearReturnLimits()
+                .setEndMillis(event.getCancelMillis())
+                .setRestoreWindowMillis(Math.max(0, event.getHardEndMillis() - event.getCancelMillis()))
+                .build();
+        ReturnModel model = replayTraces(cancelled.getEndMillis() - 1);
+        var peaks = new WindowPeaks(state, settings, cancelled, event.selectedDevices(), model);
+        double peakWatts = peaks.getPeakWatts(cancelled.getRestoreWindowMillis());
+        forecast.setPeakReboundWatts((long) peakWatts)
+                .clearFeederExcesses()
+                .addAllFeederExcesses(FeederShare.listExcesses(
+                        FeederShare.listShares(state, settings, cancelled, event.selectedDevices(), model),
+                        cancelled,
+                        peaks,
+                        peakWatts));
+    }
+
+    /** Returns the devices whose feeder's window has not reached them. Each fit of the model to the measured rebound revises those windows. */
+    private RoaringBitmap findHeldDevices(ReturnForecast.Builder forecast) {
+        var held = new RoaringBitmap();
+        if (state.getFeederLimits().isEmpty()) {
+            return held;
+        }
+        ReturnModel model = replayTraces(spec.getEndMillis());
+        var peaks = new WindowPeaks(state, settings, spec, event.selectedDevices(), model);
+        List<FeederShare> feeders = FeederShare.listShares(state, settings, spec, event.selectedDevices(), model);
+        for (FeederShare feeder : feeders) {
+            DueTimes feederTimes = dueTimes.withWindow(feeder.findWindowMillis(peaks));
+            held.or(Bitmaps.filterBitmap(
+                    feeder.devices(), deviceIndex -> getDueMillis(feederTimes, deviceIndex) > nowMillis));
+        }
+        forecast.clearFeederExcesses().addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, (double)
+                forecast.getPeakReboundWatts()));
+        return held;
+    }
+
+    /** Returns the devices that are due, and those that can go early. None can while the shed is unknown. */
+    private RoaringBitmap selectReleases(RoundMeasurement measurement, RoaringBitmap held) {
+        RoaringBitmap assigned = event.assignedDevices();
+        RoaringBitmap due =
+                Bitmaps.filterBitmap(assigned, deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= nowMillis);
+        RoaringBitmap releasable = RoaringBitmap.andNot(assigned, RoaringBitmap.or(due, held));
+        long[] sortedMillis = releasable.stream()
+                .mapToLong(deviceIndex -> getDueMillis(dueTimes, deviceIndex))
+                .sorted()
+                .toArray();
+        int maxCount = (int) Math.min(
+                sortedMillis.length,
+                Math.ceilDiv(
+                                getFinalCount() * settings.roundInterval().toMillis(),
+                                Math.max(1, ReturnLimitShares.getMinWindowMillis(spec)))
+                        - due.getCardinality());
+        double limitWatts = ReturnLimitShares.getReboundLimitWatts(spec);
+        if (maxCount <= 0 || (Double.isFinite(limitWatts) && !measurement.hasShedWatts())) {
+            return due;
+        }
+        long maxDueMillis = Double.isFinite(limitWatts)
+                ? findReleasableDueMillis(measurement, limitWatts, sortedMillis[0], sortedMillis[maxCount - 1])
+                : sortedMillis[maxCount - 1];
+        return RoaringBitmap.or(
+                due,
+                Bitmaps.filterBitmap(releasable, deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= maxDueMillis));
+    }
+
+    /** The model predicts how the shed changes, and the measurement gives its level. */
+    private long findReleasableDueMillis(
+            RoundMeasurement measurement, double limitWatts, long minDueMillis, long maxDueMillis) {
+        ReturnModel model = replayTraces(nowMillis);
+        double shedWatts = measurement.getShedWatts()
+                + measurement.getSilentWatts()
+                - MARGIN_STANDARD_ERRORS * measurement.getStandardErrorWatts()
+                - computeUnsettledWatts();
+        long[] boundariesMillis = LongStream.concat(
+                        LongStream.of(nowMillis + settings.roundInterval().toMillis()),
+                        Arrays.stream(model.createBoundaries(
+                                dueTimes.getHardEndMillis(),
+                                ApplianceTimes.getReboundMillis(nowMillis - spec.getStartMillis(), settings))))
+                .sorted()
+                .distinct()
+                .toArray();
+        return model.findReleasableDueMillis(
+                createSchedule(),
+                boundariesMillis,
+                ReturnPlanner.AIMED_LIMIT_FRACTION * limitWatts + shedWatts - model.computeShedWatts(),
+                minDueMillis - 1,
+                maxDueMillis);
+    }
+
+    /** Returns the load of recent releases that appliances and meters may not show yet. */
+    private double computeUnsettledWatts() {
+        double delayMillis = ApplianceTimes.getResponseTimeoutMillis(settings)
+                + settings.presenceTimeout().toMillis() / 2.0;
+        double deviceCount = event.changes().reversed().stream()
+                .takeWhile(change -> nowMillis - change.timeMillis() < delayMillis)
+                .mapToDouble(change -> change.releasedDevices().getCardinality()
+                        * (1 - (nowMillis - change.timeMillis()) / delayMillis))
+                .sum();
+        return deviceCount
+                / getFinalCount()
+                * event.controllerState().getReturnForecast().getPresentReturnWatts();
+    }
+
+    private ReturnModel.Schedule createSchedule() {
+        DeviceRegistry registry = state.getRegistry();
+        double bucketMillis = (double) (dueTimes.getHardEndMillis() - nowMillis) / BUCKET_COUNT;
+        // By type, the rated power that is due in each bucket or a later one.
+        var remainingWatts = new double[DeviceType.ALL.size()][BUCKET_COUNT + 1];
+        var hasLimits = new boolean[DeviceType.ALL.size()];
+        event.assignedDevices().forEach((int deviceIndex) -> {
+            if (state.getShadows().getCurtailmentEndMillis(deviceIndex) > nowMillis) {
+                int type = registry.getDeviceType(deviceIndex).ordinal();
+                long bucket = (long) ((getDueMillis(dueTimes, deviceIndex) - nowMillis) / bucketMillis);
+                remainingWatts[type][Math.clamp(bucket, 0, BUCKET_COUNT - 1)] += registry.getRatedWatts(deviceIndex);
+                hasLimits[type] |= state.getShadows().getLimitEndMillis(deviceIndex) < dueTimes.getHardEndMillis();
+            }
+        });
+        for (double[] watts : remainingWatts) {
+            for (int bucket = BUCKET_COUNT - 1; bucket >= 0; bucket--) {
+                watts[bucket] += watts[bucket + 1];
+            }
+        }
+        return new ReturnModel.Schedule() {
+            @Override
+            public double getRemainingFraction(DeviceType type, long timeMillis) {
+                double[] watts = remainingWatts[type.ordinal()];
+                return watts[Math.clamp((long) Math.ceil((timeMillis - nowMillis) / bucketMillis), 0, BUCKET_COUNT)]
+                        / Math.max(1, watts[0]);
+            }
+
+            @Override
+            public boolean isOldestFirst(DeviceType type) {
+                return hasLimits[type.ordinal()];
+            }
+        };
+    }
+
+    private long getDueMillis(DueTimes times, int deviceIndex) {
+        return times.getDueMillis(deviceIndex, state.getShadows().getLimitEndMillis(deviceIndex));
+    }
+
+    /** Returns the number of devices that were assigned at the end, and at least 1. */
+    private int getFinalCount() {
+        return Math.max(1, event.rounds().getLast().assignedCount());
+    }
+
+    private ReturnModel replayTraces(long timeMillis) {
+        return ReturnModel.replayTraces(
+                traces,
+                fleet::getTypeModel,
+                timeMillis,
+                settings.previewInterval().toMillis());
+    }
+}

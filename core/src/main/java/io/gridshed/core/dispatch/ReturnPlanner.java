@@ -1,0 +1,62 @@
+package io.gridshed.core.dispatch;
+
+import io.gridshed.core.plan.ReturnModel;
+import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.plan.proto.ReturnForecast;
+import io.gridshed.core.region.RampBudget;
+import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.ReturnLimitShares;
+import io.gridshed.core.region.proto.EventSpec;
+import java.util.List;
+
+/**
+ * Plans the return of an event's load: the part of its plan after the end, the windows that its limits need, and their excesses.
+ *
+ * @param spec has the start, the end and the restore window of the plan
+ */
+record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spec, Strata strata) {
+    /** The share of a rebound limit that a controlled return aims at. */
+    static final double AIMED_LIMIT_FRACTION = 0.85;
+
+    /** Covers the model's error in the load that returns. */
+    private static final double RETURN_MARGIN_RATIO = 1.15;
+
+    /** Completes {@code plan} from the devices after its first step, and at its end. */
+    void addReturn(EventPlan.Builder plan, ReturnModel present, ReturnModel last) {
+        long holdMillis = ApplianceTimes.getPeriodMillis(settings);
+        ReturnForecast.Builder forecast = plan.getReturnForecastBuilder()
+                .setPresentReturnWatts((long) (RETURN_MARGIN_RATIO * present.computeReturnWatts(holdMillis)))
+                .setFinalReturnWatts((long) (RETURN_MARGIN_RATIO * last.computeReturnWatts(holdMillis)));
+        var budget = new RampBudget(state.getEvents(), spec);
+        budget.addRamp(forecast);
+        forecast.setRampWindowMillis(budget.computeWindowMillis((double) forecast.getFinalReturnWatts()));
+
+        var peaks = new WindowPeaks(state, settings, spec, strata.getCandidates(), last);
+        double limitWatts = ReturnLimitShares.getReboundLimitWatts(spec);
+        ReturnModel.Curve curve = simulateReturn(last, peaks, limitWatts);
+        for (int step = 0; step < curve.shedWatts().length; step++) {
+            plan.addDurationMillis(curve.boundariesMillis()[step + 1] - curve.boundariesMillis()[step])
+                    .addShedWatts((float) curve.shedWatts()[step]);
+        }
+        List<FeederShare> feeders = FeederShare.listShares(state, settings, spec, strata.getCandidates(), last);
+        long windowMillis = feeders.stream()
+                .mapToLong(feeder -> feeder.findWindowMillis(peaks))
+                .reduce(Double.isFinite(limitWatts) ? peaks.findWindowMillis(limitWatts) : 0, Math::max);
+        forecast.setReboundWindowMillis(windowMillis > ReturnLimitShares.getMinWindowMillis(spec) ? windowMillis : 0)
+                .setPeakReboundWatts((long) curve.getPeakReboundWatts())
+                .setReboundExcessWatts((long) Math.max(0, curve.getPeakReboundWatts() - limitWatts))
+                .addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, curve.getPeakReboundWatts()));
+    }
+
+    private ReturnModel.Curve simulateReturn(ReturnModel last, WindowPeaks peaks, double limitWatts) {
+        long windowMillis = spec.getRestoreWindowMillis();
+        long minWindowMillis = ReturnLimitShares.getMinWindowMillis(spec);
+        return minWindowMillis == windowMillis || Double.isInfinite(limitWatts)
+                ? peaks.simulateWindow(minWindowMillis)
+                : last.simulateControl(
+                        peaks.createSchedule(windowMillis),
+                        peaks.createBoundaries(windowMillis),
+                        AIMED_LIMIT_FRACTION * limitWatts,
+                        (double) windowMillis / Math.max(1, minWindowMillis));
+    }
+}
