@@ -120,6 +120,26 @@ class RebuiltOwnershipTest {
         assertOneOwnerThroughout();
     }
 
+    /** If the center chose the end itself, the source would refuse the readings that the destination routes to it. */
+    @Test
+    void letsTheSourceEndItsPeriodIfTheCenterIsRestoredBetweenItsTwoEntries() {
+        center.rebuildCell("north");
+        center.archiveCenter();
+        requestRelease("south");
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis)
+                        .setRegistryChange(center.createMessage(center.state
+                                .getOutbox()
+                                .findNextItem("north", 0)
+                                .orElseThrow())));
+
+        center.restoreCenter();
+
+        assertThat(center.findOwners("d1")).containsExactly("south");
+        assertOneOwnerThroughout();
+    }
+
     /** Returns a backup in which the device is removed. */
     private List<SnapshotPart> reenrollAfterBackup() {
         requestRelease("");

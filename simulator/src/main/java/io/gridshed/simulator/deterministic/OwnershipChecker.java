@@ -4,21 +4,41 @@ import static java.util.Objects.requireNonNull;
 
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 
-/** Checks that each curtailment that a device has carried out lies in the ownership period under which it was commanded. */
+/** Checks that each curtailment that a device has carried out lies in the ownership period under which it was commanded,
+ * and that all sites have the same periods. */
 record OwnershipChecker(SimulationContext context, SimulatedCluster cluster) {
     void checkCurtailments() {
         DeviceDirectory directory = cluster.readCenterState(CenterState::getDirectory);
+        compareLists(directory);
         for (Object entry : context.history().getEntries()) {
             if (entry instanceof DeviceLogRow row
                     && (row.kind() == DeviceLogKind.CURTAILMENT_STARTED
                             || row.kind() == DeviceLogKind.CURTAILMENT_ENDED)) {
                 checkRow(row, directory.getOwnershipPeriods(directory.findDeviceIndex(row.deviceId())));
+            }
+        }
+    }
+
+    private void compareLists(DeviceDirectory directory) {
+        for (int index = 0; index < directory.getDeviceCount(); index++) {
+            String deviceId = directory.getDeviceId(index);
+            OwnershipPeriods periods = directory.getOwnershipPeriods(index);
+            for (String region : periods.listRegions()) {
+                DeviceRegistry registry = cluster.getCellState(region).getRegistry();
+                OwnershipPeriods copy = registry.getOwnershipPeriods(registry.findDeviceIndex(deviceId));
+                context.observer()
+                        .checkModelCase(
+                                Promise.P7,
+                                copy.equals(periods.toCellCopy(region)),
+                                () -> "device_id=%s has %s in region=%s, but %s at the center"
+                                        .formatted(deviceId, copy, region, periods));
             }
         }
     }
