@@ -5,6 +5,7 @@ import io.gridshed.cli.results.Statement.Cause;
 import io.gridshed.cli.results.Statement.Omission;
 import io.gridshed.cli.results.Statement.SettledEvent;
 import io.gridshed.cli.results.Statement.SettledRegion;
+import io.gridshed.cli.results.StatementLedger.Booking;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class EventSettler {
     private final ResultsClient client;
     private final StatementFiles files;
+    private final StatementLedger ledger;
     private final List<Omission> omissions = new ArrayList<>();
 
-    EventSettler(ResultsClient client, StatementFiles files) {
+    EventSettler(ResultsClient client, StatementFiles files, StatementLedger ledger) {
+        this.ledger = ledger;
         this.client = client;
         this.files = files;
     }
@@ -146,15 +149,41 @@ final class EventSettler {
                         && regional.manifest().version() > baseVersion)
                 .findFirst()
                 .orElse(null);
-        if (target == null || (base != null && !storedHashes.contains(base.hash()))) {
+        if (target == null) {
             return Optional.empty();
         }
+        int comparedVersion = baseVersion;
+        if (base != null && !storedHashes.contains(base.hash())) {
+            // Homes keep their payments until the readings that were lost with the version have been imported again.
+            if (SettledRegion.fromManifest(target).hasFewerReadingsThan(base)
+                    || !reverseBookings(step, history.eventId(), base)) {
+                return Optional.empty();
+            }
+            comparedVersion = 0;
+        }
         Iterator<RowChange> changes =
-                client.streamChanges(target.manifest(), baseVersion).iterator();
+                client.streamChanges(target.manifest(), comparedVersion).iterator();
         while (changes.hasNext()) {
             files.addChange(step, target.manifest(), changes.next());
         }
         return Optional.of(SettledRegion.fromManifest(target));
+    }
+
+    /** Takes back what was settled for the lost version {@code base}. Returns false, and books nothing, if the ledger lacks a part of it. */
+    private boolean reverseBookings(StatementFiles.VersionStep step, String eventId, SettledRegion base)
+            throws IOException {
+        Collection<Booking> sums = ledger.sumBookings(eventId, base.region()).values();
+        if (base.measuredIntervalCount() == null
+                || sums.stream().mapToLong(Booking::differenceWh).sum() != base.shedWh()) {
+            return false;
+        }
+        for (Booking sum : sums) {
+            files.addBooking(
+                    step,
+                    new Booking(eventId, sum.region(), sum.homeId(), sum.deviceId(), -sum.differenceWh()),
+                    "row_lost");
+        }
+        return true;
     }
 
     private void reportOmissions(RegionalManifest listed, @Nullable SettledRegion settled) {
@@ -163,13 +192,20 @@ final class EventSettler {
         }
         if (settled == null || settled.version() < listed.version()) {
             long omittedWh = listed.totals().shedWh() - (settled == null ? 0 : settled.shedWh());
-            omissions.add(new Omission(
-                    listed.eventId(),
-                    listed.region(),
-                    Cause.ROWS_LOST,
-                    omittedWh,
-                    "region=%s lost result rows in a rebuild or restore, so %s kWh of its version=%d cannot be assigned to homes."
-                            .formatted(listed.region(), ResultText.formatKilowattHours(omittedWh), listed.version())));
+            omissions.add(
+                    new Omission(
+                            listed.eventId(),
+                            listed.region(),
+                            Cause.ROWS_LOST,
+                            omittedWh,
+                            "region=%s lost result rows in a rebuild or restore, so %s kWh of its version=%d cannot be assigned to homes.%s"
+                                    .formatted(
+                                            listed.region(),
+                                            ResultText.formatKilowattHours(omittedWh),
+                                            listed.version(),
+                                            settled == null
+                                                    ? ""
+                                                    : " Import the lost readings, and name every statement that lists the event with --previous.")));
         }
     }
 

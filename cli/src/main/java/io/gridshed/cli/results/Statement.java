@@ -1,5 +1,7 @@
 package io.gridshed.cli.results;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -65,15 +67,30 @@ record Statement(
         }
     }
 
-    /** The regional version whose rows the statements up to this one add up to. */
-    record SettledRegion(String region, int version, String hash, long shedWh) {
+    /**
+     * The regional version whose rows the statements up to this one add up to.
+     *
+     * @param measuredIntervalCount null in method version 1, and if an earlier release settled the version
+     */
+    record SettledRegion(
+            String region,
+            int version,
+            String hash,
+            long shedWh,
+            @Nullable Long measuredIntervalCount) {
         static SettledRegion fromManifest(PublishedManifest<RegionalManifest> published) {
             RegionalManifest manifest = published.manifest();
+            Coverage coverage = manifest.totals().coverage();
             return new SettledRegion(
                     manifest.region(),
                     manifest.version(),
                     published.hash(),
-                    manifest.totals().shedWh());
+                    manifest.totals().shedWh(),
+                    coverage == null ? null : coverage.measuredIntervalCount());
+        }
+
+        boolean hasFewerReadingsThan(SettledRegion other) {
+            return requireNonNullElse(measuredIntervalCount, 0L) < requireNonNullElse(other.measuredIntervalCount, 0L);
         }
     }
 

@@ -26,6 +26,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -53,8 +54,12 @@ final class StatementCommand extends OperatorCommand {
     @Option(names = "--to", required = true, paramLabel = "TIME", description = "The end of the period, exclusive.")
     private String endText = "";
 
-    @Option(names = "--previous", paramLabel = "DIR", description = "The statement of the preceding period.")
-    private @Nullable Path previousDirectory;
+    @Option(
+            names = "--previous",
+            paramLabel = "DIR",
+            description =
+                    "The statement of the preceding period. After the loss of settled rows, repeat it for the earlier ones, oldest first.")
+    private List<Path> previousDirectories = new ArrayList<>();
 
     @Option(names = "--output", required = true, paramLabel = "DIR", description = "A new or empty directory.")
     private Path outputDirectory = Path.of("");
@@ -64,10 +69,10 @@ final class StatementCommand extends OperatorCommand {
         Instant start = parseLimit("--from", startText);
         Instant end = parseLimit("--to", endText);
         checkInput(end.isAfter(start), "--to=" + endText + " must be after --from=" + startText);
-        Statement previous = previousDirectory == null
+        Statement previous = previousDirectories.isEmpty()
                 ? new Statement(
                         Statement.FORMAT_VERSION, start, start, start, 0, 0, List.of(), Coverage.NONE, List.of())
-                : readStatement(previousDirectory.resolve(Statement.FILE_NAME));
+                : readLastStatement();
         checkInput(
                 previous.periodEnd().equals(start),
                 "--from=" + startText + " must equal the end of the previous statement, "
@@ -106,7 +111,7 @@ final class StatementCommand extends OperatorCommand {
     private Statement createStatement(
             OperatorClient operatorClient, Statement previous, Instant end, StatementFiles files) throws IOException {
         var client = new ResultsClient(operatorClient);
-        var settler = new EventSettler(client, files);
+        var settler = new EventSettler(client, files, new StatementLedger(previousDirectories));
         Range<Instant> series = Range.closedOpen(previous.firstPeriodStart(), end);
         Map<String, SettledEvent> previousEvents = new TreeMap<>();
         previous.events().forEach(event -> previousEvents.put(event.eventId(), event));
@@ -197,6 +202,19 @@ final class StatementCommand extends OperatorCommand {
                         event.missingRegions().isEmpty() ? "" : "; MISSING REGIONS " + event.missingRegions());
             }
         }
+    }
+
+    private Statement readLastStatement() throws IOException {
+        Statement last = readStatement(previousDirectories.getFirst().resolve(Statement.FILE_NAME));
+        for (Path directory : previousDirectories.subList(1, previousDirectories.size())) {
+            Statement next = readStatement(directory.resolve(Statement.FILE_NAME));
+            checkInput(
+                    next.periodStart().equals(last.periodEnd()),
+                    "--previous=" + directory + " must start at the end of the statement before it, "
+                            + formatTime(last.periodEnd()));
+            last = next;
+        }
+        return last;
     }
 
     private static Statement readStatement(Path file) throws IOException {

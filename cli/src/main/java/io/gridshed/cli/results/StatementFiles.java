@@ -1,6 +1,8 @@
 package io.gridshed.cli.results;
 
+import com.fasterxml.jackson.databind.SequenceWriter;
 import com.google.common.io.Closer;
+import io.gridshed.cli.results.StatementLedger.Booking;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RowChange;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The CSV files of a statement. Not thread-safe. */
+/** The tables of a statement. Not thread-safe. */
 final class StatementFiles implements Closeable {
     private static final List<String> HOME_COLUMNS =
             List.of("home_id", "device_id", "shed_wh", "adjustment_wh", "total_wh");
@@ -41,11 +43,13 @@ final class StatementFiles implements Closeable {
     private final CsvWriter homes;
     private final CsvWriter adjustments;
     private final CsvWriter coverage;
+    private final SequenceWriter ledger;
 
     StatementFiles(Path directory) throws IOException {
         homes = openWriter(directory.resolve("homes.csv"), HOME_COLUMNS);
         adjustments = openWriter(directory.resolve("adjustments.csv"), ADJUSTMENT_COLUMNS);
         coverage = openWriter(directory.resolve("coverage.csv"), COVERAGE_COLUMNS);
+        ledger = closer.register(StatementLedger.openWriter(directory));
     }
 
     /** Adds the difference between a settled row and its successor in {@code manifest} to the device's home. */
@@ -61,20 +65,35 @@ final class StatementFiles implements Closeable {
                     .addNumber(measuredCount)
                     .endRow();
         }
-        long differenceWh = change.computeShedDifferenceWh();
-        var account = new Account(device.homeId(), device.homeId().isEmpty() ? device.deviceId() : "");
+        addBooking(
+                step,
+                new Booking(
+                        manifest.eventId(),
+                        manifest.region(),
+                        device.homeId(),
+                        device.deviceId(),
+                        change.computeShedDifferenceWh()),
+                ResultText.joinWords(change.causes()));
+    }
+
+    void addBooking(VersionStep step, Booking booking, String causes) throws IOException {
+        long differenceWh = booking.differenceWh();
+        if (differenceWh != 0) {
+            ledger.write(booking);
+        }
+        var account = new Account(booking.homeId(), booking.homeId().isEmpty() ? booking.deviceId() : "");
         if (step.isInPeriod) {
             amountsByAccount.merge(account, new Amounts(differenceWh, 0), Amounts::addAmounts);
         } else if (differenceWh != 0) {
             amountsByAccount.merge(account, new Amounts(0, differenceWh), Amounts::addAmounts);
             adjustments
-                    .addText(manifest.eventId())
+                    .addText(booking.eventId())
                     .addNumber(step.previousVersion)
                     .addNumber(step.version)
-                    .addText(device.homeId())
-                    .addText(device.deviceId())
+                    .addText(booking.homeId())
+                    .addText(booking.deviceId())
                     .addNumber(differenceWh)
-                    .addText(ResultText.joinWords(change.causes()))
+                    .addText(causes)
                     .endRow();
         }
     }

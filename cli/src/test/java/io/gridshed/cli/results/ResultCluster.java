@@ -52,6 +52,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /** The result subsystems of a center and its regions, in one process, connected by real RPC and HTTP. */
 final class ResultCluster implements AutoCloseable {
@@ -66,6 +67,8 @@ final class ResultCluster implements AutoCloseable {
     final ResultsClient client;
     /** Runs on a request's thread, after it has read the newest change of method. */
     volatile Runnable afterMethodLookup = () -> {};
+
+    volatile int minVersion = 1;
 
     private final Path dataDirectory;
     private final CenterStateMachine auditStateMachine = new CenterStateMachine(new ResultVersionChains());
@@ -198,7 +201,11 @@ final class ResultCluster implements AutoCloseable {
         CenterResults results = CenterResults.startResults(
                 context,
                 new MemoryVersionLog(
-                        chains, regionNames, new ReplicaVersionLog(auditReplica), () -> afterMethodLookup.run()),
+                        chains,
+                        regionNames,
+                        new ReplicaVersionLog(auditReplica),
+                        () -> afterMethodLookup.run(),
+                        () -> minVersion),
                 chains,
                 new AuditService(auditReplica)::recordRequest);
         closer.register(results::close);
@@ -238,7 +245,11 @@ final class ResultCluster implements AutoCloseable {
 
     /** Knows the events whose identifiers start with E, and passes the state through a snapshot after each entry. */
     private record MemoryVersionLog(
-            ResultVersionChains chains, List<String> regionNames, VersionLog auditedLog, Runnable afterMethodLookup)
+            ResultVersionChains chains,
+            List<String> regionNames,
+            VersionLog auditedLog,
+            Runnable afterMethodLookup,
+            IntSupplier minVersion)
             implements VersionLog {
         @Override
         public synchronized ResultEntryOutcome appendEntry(EventVersionEntry entry) {
@@ -257,7 +268,7 @@ final class ResultCluster implements AutoCloseable {
 
         @Override
         public int getMinVersion(String eventId) {
-            return 1;
+            return minVersion.getAsInt();
         }
 
         @Override

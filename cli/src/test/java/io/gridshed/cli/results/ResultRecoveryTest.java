@@ -14,6 +14,7 @@ import io.gridshed.client.format.Mappers;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -197,6 +198,68 @@ class ResultRecoveryTest extends OneRegionFixture {
         assertThat(afterRegionLoss.omissions()).isEmpty();
         assertThat(afterCenterLoss.events()).isEqualTo(afterRegionLoss.events());
         assertThat(afterCenterLoss.omissions()).extracting(Omission::cause).containsExactly(Cause.SETTLED_VERSION_LOST);
+    }
+
+    @Test
+    void booksACorrectionAgainstTheLedgersOfALostSettledVersion() throws IOException {
+        publishFirstVersion();
+        createStatement("2026-08-01", "2026-08-20");
+        publishCorrection(100);
+        createStatement("2026-08-20", "2026-08-21", formatPrevious("2026-08-20"));
+        restoreCluster(ResultCluster.createReadings());
+        publishCorrection(130);
+
+        Statement withLastLedger = createStatement("2026-08-21", "2026-08-22", formatPrevious("2026-08-21"));
+        Statement withBothLedgers =
+                createStatement("2026-08-21", "2026-08-23", formatPrevious("2026-08-20"), formatPrevious("2026-08-21"));
+        publishCorrection(135);
+        Statement next = createStatement("2026-08-23", "2026-08-24", formatPrevious("2026-08-23"));
+
+        assertThat(withLastLedger.adjustmentWh()).isZero();
+        assertThat(withLastLedger.omissions())
+                .extracting(Omission::cause, Omission::shedWh)
+                .containsExactly(tuple(Cause.ROWS_LOST, -30L));
+        assertThat(withBothLedgers.adjustmentWh()).isEqualTo(-30);
+        assertThat(withBothLedgers.omissions()).isEmpty();
+        assertThat(Files.readAllLines(directory.resolve("2026-08-23").resolve("homes.csv")).stream()
+                        .skip(1))
+                .filteredOn(line -> !line.endsWith(",0,0,0"))
+                .singleElement()
+                .asString()
+                .endsWith(",0,-30,-30");
+        assertThat(next.adjustmentWh()).isEqualTo(-5);
+    }
+
+    @Test
+    void keepsALostSettledVersionWhileItsSuccessorLacksReadings() throws IOException {
+        publishFirstVersion();
+        publishCorrection(100);
+        createStatement("2026-08-01", "2026-08-20");
+        restoreCluster(ResultCluster.createReadings().stream()
+                .filter(reading -> reading.deviceIndex() != TREATED.getLast())
+                .toList());
+        publishCorrection(130);
+
+        Statement statement = createStatement("2026-08-20", "2026-08-21", formatPrevious("2026-08-20"));
+
+        assertThat(statement.adjustmentWh()).isZero();
+        assertThat(statement.omissions()).extracting(Omission::cause).containsExactly(Cause.ROWS_LOST);
+    }
+
+    /** Returns both sites to a backup with one version of {@code readings}. Later versions skip the lost numbers. */
+    private void restoreCluster(List<Reading> readings) throws IOException {
+        cluster.close();
+        cluster = new ResultCluster(directory.resolve("restored"), "north");
+        north = cluster.regions.getFirst();
+        cluster.runEvent(readings);
+        ResultVersion listed = cluster.client.requestVersion("E1");
+        north.detachFromCell();
+        north.finishRebuild(List.of("E1"), listed.listRegionalManifests());
+        cluster.minVersion = SimulatedRegion.MIN_VERSION_AFTER_LOSS;
+    }
+
+    private String formatPrevious(String end) {
+        return "--previous=" + directory.resolve(end);
     }
 
     private ResultVersion publishFirstVersion() {
