@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code backup.json}.
@@ -27,9 +28,17 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
     static final int FORMAT_VERSION = 1;
     static final String FILE_NAME = "backup.json";
 
-    /** The snapshot of one log. Earlier releases also wrote {@code unreached_since}. */
+    /**
+     * The snapshot of one log. Earlier releases also wrote {@code unreached_since}.
+     *
+     * @param outboxSha256 of the log's {@link EarlierOutbox}, if it has one
+     */
     @JsonIgnoreProperties("unreached_since")
-    record Archive(String site, LogKind log, String sha256) {
+    record Archive(
+            String site,
+            LogKind log,
+            String sha256,
+            @Nullable String outboxSha256) {
         Archive {
             checkArgument(site != null && log != null && sha256 != null, "an archive needs site, log and sha256");
         }
@@ -56,6 +65,10 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
 
     static Path getArchiveFile(Path backupDirectory, String site, LogKind log) {
         return backupDirectory.resolve(site + "." + log.getLogName() + ".zip.enc");
+    }
+
+    static Path getOutboxFile(Path backupDirectory, String region) {
+        return backupDirectory.resolve(region + ".outbox.zip.enc");
     }
 
     static String computeFileHash(Path file) throws IOException {
@@ -85,8 +98,14 @@ record BackupManifest(int formatVersion, String secretSha256, Instant startedAt,
         Archive archive = findArchive(site, log)
                 .orElseThrow(() -> new InvalidInputException("%s has no %s log of site=%s; its sites are %s"
                         .formatted(backupDirectory, log.getLogName(), site, listSites())));
-        Path file = getArchiveFile(backupDirectory, site, log);
-        if (!Files.isRegularFile(file) || !computeFileHash(file).equals(archive.sha256())) {
+        verifyFile(getArchiveFile(backupDirectory, site, log), archive.sha256());
+        if (archive.outboxSha256() != null) {
+            verifyFile(getOutboxFile(backupDirectory, site), archive.outboxSha256());
+        }
+    }
+
+    private static void verifyFile(Path file, String sha256) throws IOException {
+        if (!Files.isRegularFile(file) || !computeFileHash(file).equals(sha256)) {
             throw new IOException(file + " is missing, or does not match its checksum in " + FILE_NAME);
         }
     }

@@ -45,10 +45,12 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     @Override
     public long loadLog(String site, LogKind log, LogRestorer archive, StateMachine stateMachine, Path directory)
             throws IOException {
-        Path plaintext = directory.resolveSibling("backup.zip");
-        cipher.decryptFile(BackupManifest.getArchiveFile(backupDirectory, site, log), plaintext);
-        long lastIndex = SnapshotArchives.extractArchive(plaintext, directory);
-        Files.delete(plaintext);
+        long lastIndex = extractFile(BackupManifest.getArchiveFile(backupDirectory, site, log), directory);
+        if (manifest.findArchive(site, log).orElseThrow().outboxSha256() != null) {
+            Path outboxDirectory = directory.resolveSibling("outbox-" + site);
+            extractFile(BackupManifest.getOutboxFile(backupDirectory, site), outboxDirectory);
+            EarlierOutbox.mergeOutbox(outboxDirectory, directory);
+        }
         LogMigrations.restoreSnapshot(log, stateMachine, directory, directory.resolveSibling("."), readingIntervalS);
         return lastIndex + 1;
     }
@@ -61,5 +63,14 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     @Override
     public boolean isBackup() {
         return true;
+    }
+
+    /** Returns the snapshot's last index. */
+    private long extractFile(Path file, Path directory) throws IOException {
+        Path plaintext = directory.resolveSibling("backup.zip");
+        cipher.decryptFile(file, plaintext);
+        long lastIndex = SnapshotArchives.extractArchive(plaintext, directory);
+        Files.delete(plaintext);
+        return lastIndex;
     }
 }

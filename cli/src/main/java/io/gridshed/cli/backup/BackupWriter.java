@@ -10,6 +10,7 @@ import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,7 +46,16 @@ final class BackupWriter {
     List<String> writeBackup(Collection<String> sites) throws IOException {
         Instant startedAt = SystemTimeSource.INSTANCE.getInstant();
         ClusterDirectory.createPrivateDirectories(backupDirectory);
-        config.getSiteNames().stream().filter(sites::contains).forEach(this::downloadSite);
+        List<String> answeringSites = new ArrayList<>(config.getSiteNames());
+        answeringSites.retainAll(sites);
+        // The first region's snapshot precedes all others anyway.
+        for (String region :
+                config.getRegionNames().stream().filter(sites::contains).skip(1).toList()) {
+            if (!downloadOutbox(region)) {
+                answeringSites.remove(region);
+            }
+        }
+        answeringSites.forEach(this::downloadSite);
         List<BackupManifest.Archive> archives =
                 archivesBySite.values().stream().flatMap(List::stream).toList();
         if (!archives.isEmpty()) {
@@ -62,15 +72,32 @@ final class BackupWriter {
                 .toList();
     }
 
+    private boolean downloadOutbox(String region) {
+        try {
+            new SnapshotDownloader(cluster, cipher::encryptToFile, progress)
+                    .downloadOutbox(region, BackupManifest.getOutboxFile(backupDirectory, region));
+            return true;
+        } catch (ProblemException | IOException e) {
+            progress.println("Cannot back up site=" + region + ": " + e.getMessage());
+            return false;
+        }
+    }
+
     private void downloadSite(String site) {
-        archivesBySite.remove(site);
+        Path outboxFile = BackupManifest.getOutboxFile(backupDirectory, site);
         List<BackupManifest.Archive> archives = new ArrayList<>();
         try {
             for (LogKind log :
                     LogKind.getKinds(config.getVoters(site).getFirst()).reversed()) {
                 Path file = BackupManifest.getArchiveFile(backupDirectory, site, log);
                 new SnapshotDownloader(cluster, cipher::encryptToFile, progress).downloadArchive(site, log, file);
-                archives.add(new BackupManifest.Archive(site, log, BackupManifest.computeFileHash(file)));
+                archives.add(new BackupManifest.Archive(
+                        site,
+                        log,
+                        BackupManifest.computeFileHash(file),
+                        log == LogKind.READINGS && Files.exists(outboxFile)
+                                ? BackupManifest.computeFileHash(outboxFile)
+                                : null));
             }
             archivesBySite.put(site, archives);
         } catch (ProblemException | IOException e) {

@@ -43,13 +43,31 @@ record SnapshotDownloader(ClusterDirectory cluster, SnapshotDownloader.BodyWrite
     /** Writes a current snapshot of one of the site's logs to {@code file}. */
     void downloadArchive(String site, LogKind log, Path file) throws IOException {
         progress.println("Reading the " + log.getLogName() + " log of " + site);
+        downloadFromSite(site, createRequest(log), file);
+    }
+
+    /** Writes the part of the region's readings snapshot that has its outbox to {@code file}. */
+    void downloadOutbox(String region, Path file) throws IOException {
+        progress.println("Reading the outbox of " + region);
+        downloadFromSite(
+                region,
+                createRequest(LogKind.READINGS).withQuery(SnapshotArchives.FILE_PARAMETER, EarlierOutbox.STATE_FILE),
+                file);
+    }
+
+    private static ApiRequest createRequest(LogKind log) {
+        return ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
+                .withAttemptTimeout(SNAPSHOT_TIMEOUT);
+    }
+
+    private void downloadFromSite(String site, ApiRequest request, Path file) throws IOException {
         long deadlineNanos = System.nanoTime() + OperatorClient.DEFAULT_RETRY_TIMEOUT.toNanos();
         List<NodeConfig> voters = cluster.readConfig().getVoters(site);
         try {
             for (int attemptCount = 1; ; attemptCount++) {
                 NodeConfig voter = voters.get((attemptCount - 1) % voters.size());
                 try {
-                    downloadFromNode(voter, log, file);
+                    downloadFromNode(voter, request, file);
                     return;
                 } catch (ProblemException | IOException e) {
                     if ((e instanceof ProblemException problem && !isNodeFailure(problem))
@@ -73,9 +91,8 @@ record SnapshotDownloader(ClusterDirectory cluster, SnapshotDownloader.BodyWrite
     }
 
     /** A snapshot may take long, so only the node's silence on a second connection ends the wait. */
-    private void downloadFromNode(NodeConfig node, LogKind log, Path file) throws IOException, InterruptedException {
-        ApiRequest request = ApiRequest.createRequest("GET", SnapshotArchives.PATH, log.getLogName())
-                .withAttemptTimeout(SNAPSHOT_TIMEOUT);
+    private void downloadFromNode(NodeConfig node, ApiRequest request, Path file)
+            throws IOException, InterruptedException {
         // Closing the client ends the download, for which the executor then waits.
         try (var executor = Executors.newVirtualThreadPerTaskExecutor();
                 var client = OperatorClient.connectToSite(cluster, List.of(node), Duration.ZERO)) {

@@ -8,12 +8,23 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.gridshed.archive.DirectoryStore;
+import io.gridshed.archive.LogArchive;
+import io.gridshed.archive.LogRestorer;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
 import io.gridshed.client.format.Mappers;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.proto.OutboxBatch;
+import io.gridshed.core.results.proto.RegionResultEntry;
+import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.region.readings.ReadingsStateMachine;
+import io.gridshed.region.readings.ResultState;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.StateMachine;
 import io.gridshed.server.cluster.ClusterInitializer;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.LogKind;
@@ -27,6 +38,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +57,7 @@ class BackupWriterTest {
     private final List<HttpsServer> servers = new ArrayList<>();
     private final Map<String, HttpHandler> snapshotHandlers = new ConcurrentHashMap<>();
 
+    private final List<SegmentStore> stores = new ArrayList<>();
     private ClusterDirectory cluster;
 
     @BeforeEach
@@ -71,6 +85,7 @@ class BackupWriterTest {
     @AfterEach
     void stopNodes() {
         servers.forEach(server -> server.stop(0));
+        stores.forEach(SegmentStore::close);
     }
 
     @Test
@@ -96,6 +111,72 @@ class BackupWriterTest {
 
         assertThatThrownBy(() -> new BackupCommand().verifyBackup(directory.resolve("backup")))
                 .hasMessageContaining("has no readings log of site=north");
+    }
+
+    /** North stores the batch after its snapshot, and south removes it from the outbox before its own. */
+    @Test
+    void restoresABatchThatIsForwardedDuringTheBackup() throws IOException {
+        ReadingsStateMachine south = createReadings("south");
+        south.applyEntry(
+                1,
+                ReadingsStateMachine.createEntry()
+                        .setAddToOutbox(OutboxBatch.newBuilder().setDestinationRegion("north"))
+                        .build()
+                        .toByteArray());
+        List<OutboxBatch> expectedBatches = south.getOutbox().listBatches();
+        snapshotHandlers.put("south-1", exchange -> sendSnapshot(exchange, south));
+        snapshotHandlers.put("north-1", exchange -> {
+            south.getOutbox().restoreBatches(List.of());
+            sendResponse(exchange, 200, "north-1");
+        });
+
+        writeBackup();
+
+        ReadingsStateMachine restored = createReadings("restored");
+        BackupSource.openBackup(cluster, directory.resolve("backup"))
+                .loadLog(
+                        "south",
+                        LogKind.READINGS,
+                        LogRestorer.openArchive(new LogArchive(
+                                new DirectoryStore(directory.resolve("archive")), List.of(), "south", "readings")),
+                        restored,
+                        directory.resolve("snapshot"));
+        assertThat(restored.getOutbox().listBatches()).hasSize(1).isEqualTo(expectedBatches);
+    }
+
+    private ReadingsStateMachine createReadings(String name) throws IOException {
+        var grid = new ReadingGrid(300);
+        var store = new SegmentStore(
+                directory.resolve(name + "-store"), grid, SegmentStore.DEFAULT_MEMTABLE_BYTES, _ -> {});
+        stores.add(store);
+        return new ReadingsStateMachine(grid, store, new NoResults(), (_, _) -> false);
+    }
+
+    private static final class NoResults implements ResultState {
+        @Override
+        public ResultEntryOutcome applyEntry(long index, RegionResultEntry entry) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public StateMachine.Snapshot captureSnapshot() {
+            return _ -> {};
+        }
+
+        @Override
+        public void restoreSnapshot(Path directory) {}
+    }
+
+    private void sendSnapshot(HttpExchange exchange, ReadingsStateMachine readings) throws IOException {
+        Path snapshot = Files.createTempDirectory(directory, "snapshot");
+        readings.captureSnapshot().writeTo(snapshot);
+        exchange.sendResponseHeaders(200, 0);
+        try (var zip = new ZipOutputStream(exchange.getResponseBody())) {
+            zip.putNextEntry(new ZipEntry("last-index"));
+            zip.write('1');
+            zip.putNextEntry(new ZipEntry("data/" + EarlierOutbox.STATE_FILE));
+            Files.copy(snapshot.resolve(EarlierOutbox.STATE_FILE), zip);
+        }
     }
 
     private BackupManifest writeBackup() throws IOException {

@@ -17,6 +17,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.zip.Deflater;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** Sends the snapshot of one log as a ZIP file, and unpacks such a file. */
 public final class SnapshotArchives {
     public static final String PATH = "/v1/logs/{log}/snapshot";
+    public static final String FILE_PARAMETER = "file";
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotArchives.class);
     private static final String INDEX_ENTRY = "last-index";
@@ -61,6 +63,7 @@ public final class SnapshotArchives {
 
     Route createRoute() {
         return Route.defineRoute("GET", PATH, Permission.ADMINISTER, "Read a current snapshot of one log, for a backup")
+                .addQueryParameter(FILE_PARAMETER, "Send only the file with this path in the snapshot.")
                 .respondWithStream("application/zip", this::sendArchive);
     }
 
@@ -80,7 +83,8 @@ public final class SnapshotArchives {
                     request.getPrincipal().name(),
                     logName);
             DurableFiles.deleteTree(exportDirectory);
-            writeArchive(log.exportSnapshot(exportDirectory).join(), output);
+            writeArchive(
+                    log.exportSnapshot(exportDirectory).join(), request.findQueryParameter(FILE_PARAMETER), output);
         } finally {
             try {
                 DurableFiles.deleteTree(exportDirectory);
@@ -90,7 +94,7 @@ public final class SnapshotArchives {
         }
     }
 
-    private void writeArchive(long lastIndex, OutputStream output) throws IOException {
+    private void writeArchive(long lastIndex, Optional<String> selectedPath, OutputStream output) throws IOException {
         // Not closed after a failure, which would append a valid directory to a partial archive.
         var zip = new ZipOutputStream(new BufferedOutputStream(output, 1 << 16));
         // Readings and results, which are most of the bytes, are already compressed.
@@ -98,8 +102,9 @@ public final class SnapshotArchives {
         zip.putNextEntry(new ZipEntry(INDEX_ENTRY));
         zip.write(Long.toString(lastIndex).getBytes(StandardCharsets.US_ASCII));
         for (Path file : DurableFiles.listTree(exportDirectory)) {
-            if (Files.isRegularFile(file)) {
-                zip.putNextEntry(new ZipEntry(DATA_PREFIX + exportDirectory.relativize(file)));
+            String path = exportDirectory.relativize(file).toString();
+            if (Files.isRegularFile(file) && selectedPath.orElse(path).equals(path)) {
+                zip.putNextEntry(new ZipEntry(DATA_PREFIX + path));
                 Files.copy(file, zip);
             }
         }
