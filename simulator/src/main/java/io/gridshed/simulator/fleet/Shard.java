@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Preconditions;
 import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.settings.Transport;
+import io.gridshed.simulator.fleet.settings.VendorCloudSettings;
+import java.util.List;
 
 /**
  * One of {@code count} disjoint parts of a fleet, numbered from 0. A home's devices are in one shard.
  *
- * @param processCount the processes that run the shard. If there are several, the first gets the devices without a TCP connection.
+ * @param processCount the processes that run the shard. If there are several, the first gets the CoAP devices, and each vendor's cloud one of the last.
  */
 public record Shard(int index, int count, int processIndex, int processCount) {
     public static final Shard WHOLE_FLEET = new Shard(0, 1);
@@ -41,10 +43,14 @@ public record Shard(int index, int count, int processIndex, int processCount) {
             return containsHome(home);
         }
         Transport transport = population.getTransport(device);
+        List<VendorCloudSettings> clouds = population.getDefinition().fleet().vendorClouds();
+        int workerCount = processCount - clouds.size() - 1;
         return processIndex
-                == (transport == Transport.MQTT || transport == Transport.OCPP
-                        ? 1 + home / count % (processCount - 1)
-                        : 0);
+                == switch (transport) {
+                    case COAP -> 0;
+                    case MQTT, OCPP -> workerCount == 0 ? 0 : 1 + home / count % workerCount;
+                    case VENDOR_CLOUD -> 1 + workerCount + clouds.indexOf(population.getVendorCloud(device));
+                };
     }
 
     /** Returns the number of this process among those of all shards. */

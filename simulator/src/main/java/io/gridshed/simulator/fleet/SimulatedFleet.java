@@ -1,6 +1,5 @@
 package io.gridshed.simulator.fleet;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.io.Closer;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.server.node.Futures;
@@ -35,7 +34,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -48,9 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedFleet implements Fleet {
     private static final int MIN_DEVICES_PER_THREAD = 25_000;
     private static final int MAX_BLOCK_DEVICE_COUNT = 256;
-    private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofMillis(50);
-    /** The time over which the progress of a ready fleet is compared, to tell slow devices from a queue. */
-    private static final Duration TAIL_WINDOW = Duration.ofSeconds(4);
 
     private final FleetOptions options;
     private final List<DeviceGroup> groups;
@@ -81,7 +76,7 @@ public final class SimulatedFleet implements Fleet {
         Population population = options.population();
         var shardDevices = new BitSet();
         IntStream.range(0, population.getDeviceCount())
-                .filter(device -> options.shard().containsHome(population.getHome(device)))
+                .filter(device -> options.shard().containsDevice(population, device))
                 .forEach(shardDevices::set);
         var runningDevices = (BitSet) shardDevices.clone();
         shardDevices.stream().filter(population::isPermanentlyOffline).forEach(runningDevices::clear);
@@ -112,31 +107,6 @@ public final class SimulatedFleet implements Fleet {
             throw e;
         }
         return fleet;
-    }
-
-    @Override
-    public FleetProgress awaitReady(Duration stallTimeout, Consumer<FleetProgress> listener)
-            throws InterruptedException {
-        FleetProgress progress = getProgress();
-        long changeNanos = System.nanoTime();
-        long reportNanos = changeNanos;
-        Queue<FleetProgress> window = EvictingQueue.create((int) TAIL_WINDOW.dividedBy(PROGRESS_POLL_INTERVAL));
-        window.add(new FleetProgress(progress.runningCount(), 0, 0));
-        while (!progress.isComplete()
-                && !progress.hasOnlySlowDevicesLeft(window.element())
-                && System.nanoTime() - changeNanos < stallTimeout.toNanos()) {
-            Thread.sleep(PROGRESS_POLL_INTERVAL);
-            FleetProgress previous = progress;
-            progress = getProgress();
-            window.add(progress);
-            long nowNanos = System.nanoTime();
-            changeNanos = progress.equals(previous) ? changeNanos : nowNanos;
-            if (Duration.ofNanos(nowNanos - reportNanos).toSeconds() >= 1) {
-                reportNanos = nowNanos;
-                listener.accept(progress);
-            }
-        }
-        return progress;
     }
 
     @Override
@@ -334,7 +304,7 @@ public final class SimulatedFleet implements Fleet {
     private static void writeInitialHistory(FleetOptions options, BitSet shardDevices, int logNumber)
             throws IOException {
         Population population = options.population();
-        if (options.shard().index() == 0) {
+        if (options.shard().getProcessNumber() == 0) {
             try (var table = options.history().createDeviceTable()) {
                 IntStream.range(0, population.getDeviceCount())
                         .mapToObj(population::toHistoryRow)

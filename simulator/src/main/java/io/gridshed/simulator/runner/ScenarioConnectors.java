@@ -13,6 +13,8 @@ import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.simulator.fault.ServerSelector;
 import io.gridshed.simulator.fleet.settings.ConnectionCounts;
 import io.gridshed.simulator.fleet.settings.Transport;
+import io.gridshed.simulator.fleet.settings.VendorCloudSettings;
+import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
 import java.util.List;
@@ -24,7 +26,13 @@ public record ScenarioConnectors(Scenario scenario) {
     /** Returns the number of ports that {@link #addConnectors} takes. */
     public int countPorts() {
         return ConnectorProcessConfig.PORT_COUNT
-                * CONNECTION_TRANSPORTS.stream().mapToInt(this::countProcesses).sum();
+                        * CONNECTION_TRANSPORTS.stream()
+                                .mapToInt(this::countProcesses)
+                                .sum()
+                + scenario.fleet().vendorClouds().size()
+                        * (1
+                                + ConnectorProcessConfig.PORT_COUNT
+                                        * scenario.getRegions().size());
     }
 
     /** Returns {@code config} with the connectors on the loopback address, at the ports after those of its nodes. */
@@ -39,12 +47,27 @@ public record ScenarioConnectors(Scenario scenario) {
                                 layout.addProcesses(name, region, countProcesses(transport, region), _ -> false));
             }
         }
+        for (VendorCloudSettings cloud : scenario.fleet().vendorClouds()) {
+            layout.putConnector(new ConnectorConfig(
+                    cloud.name(),
+                    ConnectorConfig.VENDOR_CLOUD_KIND,
+                    cloud.toConnectorSettings(layout.allocatePorts(1)),
+                    List.of()));
+            scenario.getRegions().forEach(region -> layout.addProcesses(cloud.name(), region, 1, _ -> false));
+        }
         checkSelectors(Lists.transform(layout.getConfig().connectors(), ConnectorConfig::name));
         return layout.getConfig();
     }
 
     private void checkSelectors(List<String> names) {
         for (Step step : scenario.timeline()) {
+            if (step.action() instanceof Step.OnDevices(DeviceStep.InterruptVendorCloud outage)) {
+                Checks.checkInput(
+                        scenario.fleet().vendorClouds().stream()
+                                .anyMatch(cloud -> cloud.name().equals(outage.name())),
+                        "The step with at_s=%s has name=%s, which is not in fleet.vendor_clouds"
+                                .formatted(step.atSeconds(), outage.name()));
+            }
             for (JsonNode name : step.source().findValues("connector")) {
                 Checks.checkInput(
                         names.contains(name.asText())

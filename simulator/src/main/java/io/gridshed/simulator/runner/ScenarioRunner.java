@@ -114,8 +114,7 @@ public final class ScenarioRunner {
             throws IOException {
         ClusterDirectory directory = deployment.getDirectory();
         if (parts.size() > 1) {
-            progressListener.accept(
-                    "Running the fleet in " + parts.size() + " processes, because of the open-file limit");
+            progressListener.accept("Running the fleet in " + parts.size() + " processes");
         }
         return MultiProcessFleet.startWorkers(
                 startLocalFleet(scenario, population, parts.getFirst(), directory, credentialsFile, history),

@@ -15,14 +15,15 @@ public record ConnectionCounts(FleetDefinition definition) {
                 regionFraction * countDevices(type -> type.transports().getOrDefault(transport, 0.0)), openFileLimit);
     }
 
-    /** Returns the processes of one of {@code shardCount} shards. If there are several, the first holds no connection. */
+    /** Returns the processes of one of {@code shardCount} shards. Each vendor's cloud has its own, and so have connections that do not fit one. */
     public int countFleetProcesses(int shardCount, int openFileLimit) {
         double connectionCount = countDevices(type -> type.transports().isEmpty()
                 ? definition.fleet().mqttFraction()
                 : type.transports().getOrDefault(Transport.MQTT, 0.0)
                         + type.transports().getOrDefault(Transport.OCPP, 0.0));
         int processCount = countProcesses(connectionCount / shardCount, openFileLimit);
-        return processCount <= 1 ? 1 : processCount + 1;
+        return (processCount <= 1 ? 1 : processCount + 1)
+                + definition.fleet().vendorClouds().size();
     }
 
     private double countDevices(ToDoubleFunction<DeviceTypeSettings> getShare) {
