@@ -58,6 +58,7 @@ record BackupSource(Path backupDirectory, BackupManifest manifest, BackupCipher 
     @Override
     public void detachCell(RegionStateMachine state, long logIndex) {
         state.detachFromCell(logIndex, manifest.startedAt().toEpochMilli());
+        state.skipResultVersions(SystemTimeSource.INSTANCE.getEpochMillis());
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.gridshed.core.center.proto.AuditRecord;
 import io.gridshed.core.center.proto.CellRecord;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.format.Bitmaps;
@@ -13,6 +14,7 @@ import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.region.proto.TransferRecord;
+import io.gridshed.core.results.LostResults;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +59,9 @@ public final class CenterRecovery {
         mergeSets();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
         inputs.cells().keySet().forEach(this::fenceCell);
+        if (inputs.isBackup()) {
+            skipResultVersions();
+        }
         center.getAuditLog()
                 .appendRecord(AuditRecord.newBuilder()
                         .setSequence(inputs.nowMillis())
@@ -87,6 +92,14 @@ public final class CenterRecovery {
         }
         center.getCells().restoreLastEpoch(epoch);
         center.getOutbox().restoreLastSequence(sequence);
+    }
+
+    private void skipResultVersions() {
+        int minVersion = LostResults.computeMinVersion(inputs.nowMillis());
+        for (EventRecord event : center.getEvents().listEvents()) {
+            center.getEvents()
+                    .putEvent(event.toBuilder().setMinResultVersion(minVersion).build());
+        }
     }
 
     private void fenceCell(String region) {

@@ -6,7 +6,7 @@ import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.TimePeriod;
 import io.gridshed.core.region.proto.TopologyRecord;
-import java.time.Instant;
+import io.gridshed.core.results.LostResults;
 
 /**
  * A cell's identity and its position in the log, in time and among the center's changes. The apply thread writes; any thread reads.
@@ -14,9 +14,6 @@ import java.time.Instant;
  * <p>A cell has one identifier, under which its epochs and the center's sequence only rise. Only {@link #resetTime} lowers the logged time.
  */
 final class HeaderStore {
-    /** Counted from here, the time in seconds fits a result version until 2088. */
-    private static final Instant VERSION_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
-
     private volatile RegionHeader header = RegionHeader.newBuilder()
             .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
             .build();
@@ -123,13 +120,20 @@ final class HeaderStore {
         header = changed.build();
     }
 
-    /** An empty cell cannot know its predecessor's last version. An event gets far fewer than one version per second. */
-    void skipResultVersions(String eventId, long timeMillis) {
+    /** Makes the events that the cell has at {@code timeMillis} skip every version number that a lost log can have used. */
+    void skipResultVersions(long timeMillis) {
         RegionHeader.Builder changed = header.toBuilder();
-        changed.getEarlierResultsBuilder()
-                .setMinVersion(Math.toIntExact(Math.max(1, timeMillis / 1000 - VERSION_ORIGIN.getEpochSecond())))
-                .putListedPeriods(eventId, TimePeriod.getDefaultInstance());
+        changed.getEarlierResultsBuilder().setMinVersion(LostResults.computeMinVersion(timeMillis));
         header = changed.build();
+    }
+
+    /** Makes an event that only the center knows skip them too. */
+    void recordLostEvent(String eventId) {
+        if (!header.getEarlierResults().containsListedPeriods(eventId)) {
+            RegionHeader.Builder changed = header.toBuilder();
+            changed.getEarlierResultsBuilder().putListedPeriods(eventId, TimePeriod.getDefaultInstance());
+            header = changed.build();
+        }
     }
 
     /** A restored event's own revisions lack the amends that were lost, and that its cancel now ignores. */

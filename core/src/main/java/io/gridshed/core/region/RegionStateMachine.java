@@ -125,6 +125,11 @@ public final class RegionStateMachine implements RegionState {
         data.headerStore.clearIdentity();
     }
 
+    /** Call it on the state of a backup, which lacks the result versions between it and {@code nowMillis}. */
+    public void skipResultVersions(long nowMillis) {
+        data.headerStore.skipResultVersions(nowMillis);
+    }
+
     /** Returns the events that the rebuild of this restored cell will cancel. */
     public List<String> listInterruptedEventIds() {
         return RestoredEvents.listInterruptedEventIds(data);

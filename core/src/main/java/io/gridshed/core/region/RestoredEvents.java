@@ -111,7 +111,10 @@ record RestoredEvents(RegionData data, EntryContext context) {
     private void recordEvent(EventSpec spec) {
         data.headerStore.recordPlannedPeriod(spec);
         if (!data.getHeader().getIsRestored()) {
-            data.headerStore.skipResultVersions(spec.getEventId(), context.timeMillis());
+            data.headerStore.skipResultVersions(context.timeMillis());
+        }
+        if (data.events.findEvent(spec.getEventId()).isEmpty()) {
+            data.headerStore.recordLostEvent(spec.getEventId());
         }
     }
 }

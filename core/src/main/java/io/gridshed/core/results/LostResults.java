@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param creditedPeriods the windows and ramps of the versions that the center lists and that the cell lacks
  */
 public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePeriod> creditedPeriods) {
+    /** Counted from here, the time in seconds fits a result version until 2088. */
+    private static final Instant VERSION_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
+
     /** @param isVersionLost tests, by event, whether the cell lacks the version that the center lists */
     public static LostResults findLostResults(RegionState state, Predicate<String> isVersionLost) {
         EarlierResults earlier = state.getEarlierResults();
@@ -37,9 +40,16 @@ public record LostResults(EarlierResults earlier, List<LogGap> gaps, List<TimePe
                         .values()));
     }
 
-    /** Returns the lowest version number that no previous cell can have used for {@code eventId}. */
-    public int getMinVersion(String eventId) {
-        return earlier.containsListedPeriods(eventId) ? earlier.getMinVersion() : 1;
+    /** Returns a number above that of every version before {@code timeMillis}. An event gets far fewer than one per second. */
+    public static int computeMinVersion(long timeMillis) {
+        return Math.clamp(timeMillis / 1000 - VERSION_ORIGIN.getEpochSecond(), 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns the lowest version number that no previous cell can have used for {@code event}. */
+    public int getMinVersion(RegionEvent event) {
+        boolean precedesLoss = earlier.containsListedPeriods(event.getEventId())
+                || computeMinVersion(event.revisions().getFirst().timeMillis()) <= earlier.getMinVersion();
+        return precedesLoss ? Math.max(1, earlier.getMinVersion()) : 1;
     }
 
     /**

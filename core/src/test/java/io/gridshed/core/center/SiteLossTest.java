@@ -26,6 +26,7 @@ import io.gridshed.core.results.LostResults;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What survives when a cell is lost or rolled back, alone or before a restore of the center. */
@@ -73,15 +74,36 @@ class SiteLossTest {
         createEvent("E1", START_MILLIS);
         rebuildCell(center.restoreCell(
                 "north", center.getCell("north").captureSnapshot().toList()));
-        assertThat(LostResults.findLostResults(center.getCell("north"), _ -> false)
-                        .getMinVersion("E1"))
-                .isOne();
+        assertThat(getMinVersion("E1")).isOne();
 
         center.rebuildCell("north");
 
-        assertThat(LostResults.findLostResults(center.getCell("north"), _ -> false)
-                        .getMinVersion("E1"))
+        assertThat(getMinVersion("E1")).isGreaterThan(1_000_000);
+    }
+
+    @Test
+    void skipsTheResultVersionsOfEarlierEventsAfterARestoreFromABackup() {
+        createEvent("E1", START_MILLIS);
+        center.nowMillis += 30 * 24 * HOUR_MILLIS;
+        center.applyAtCell(
+                "north",
+                RegionStateMachine.createEntry(center.nowMillis).setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        CellIdentity restored = center.restoreCell(
+                "north", center.getCell("north").captureSnapshot().toList());
+
+        center.getCell("north").skipResultVersions(center.nowMillis);
+        center.state.recoverFromCells(new CenterRecovery.Inputs(
+                Map.of("north", center.getCell("north")), Set.of("north"), center.nowMillis, /* isBackup= */ true));
+        center.nowMillis += 60_000;
+        rebuildCell(restored);
+        createEvent("E2", center.nowMillis);
+
+        assertThat(getMinVersion("E1")).isGreaterThan(1_000_000);
+        assertThat(getMinVersion("E2")).isOne();
+        assertThat(center.state.getEvents().findEvent("E1").orElseThrow().getMinResultVersion())
                 .isGreaterThan(1_000_000);
+        assertThat(center.state.getEvents().findEvent("E2").orElseThrow().getMinResultVersion())
+                .isZero();
     }
 
     @Test
@@ -438,5 +460,11 @@ class SiteLossTest {
         RegionStateMachine cell = center.getCell("north");
         RegionEvent event = cell.findEvent(eventId).orElseThrow();
         return requireNonNull(LostResults.findLostResults(cell, _ -> false).findLostPeriod(event));
+    }
+
+    private int getMinVersion(String eventId) {
+        RegionStateMachine cell = center.getCell("north");
+        return LostResults.findLostResults(cell, _ -> false)
+                .getMinVersion(cell.findEvent(eventId).orElseThrow());
     }
 }

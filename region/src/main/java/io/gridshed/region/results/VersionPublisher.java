@@ -229,7 +229,7 @@ final class VersionPublisher implements AutoCloseable {
                 eventId,
                 region.name(),
                 Math.max(
-                        cut.lost().getMinVersion(eventId),
+                        cut.lost().getMinVersion(cut.event()),
                         previousManifest == null ? 1 : previousManifest.version() + 1),
                 previous == null ? "" : previous.published().hash(),
                 stage,
