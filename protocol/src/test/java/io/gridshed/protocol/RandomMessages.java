@@ -47,12 +47,13 @@ public final class RandomMessages {
     }
 
     public Command drawCommand() {
-        Action action = switch (random.nextInt(6)) {
+        Action action = switch (random.nextInt(7)) {
             case 0 -> new Action.Release(drawTime());
             case 1 -> new Action.SetpointOffset(drawInt(200));
             case 2 -> new Action.Cycling(drawInt(100), 1 + drawInt(86_399));
             case 3 -> new Action.WaterHeaterShed();
             case 4 -> new Action.BatteryDischarge(drawInt(Integer.MAX_VALUE));
+            case 5 -> new Action.Precondition(drawInt(200));
             default -> new Action.ChargingLimit(drawInt(Integer.MAX_VALUE));
         };
         return new Command(

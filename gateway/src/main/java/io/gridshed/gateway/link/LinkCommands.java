@@ -32,6 +32,8 @@ public final class LinkCommands {
                 message.setCycling(CyclingAction.newBuilder()
                         .setOffPercent(cycling.offPercent())
                         .setPeriodS(cycling.periodSeconds()));
+            case Action.Precondition precondition ->
+                message.setPreconditionTenthsCelsius(precondition.offsetTenthsCelsius());
             case Action.WaterHeaterShed _ -> message.setWaterHeaterShed(true);
             case Action.BatteryDischarge discharge -> message.setBatteryDischargeW(discharge.powerWatts());
             case Action.ChargingLimit limit -> message.setChargingLimitW(limit.limitWatts());
@@ -47,6 +49,7 @@ public final class LinkCommands {
                 new Action.Cycling(
                         message.getCycling().getOffPercent(),
                         message.getCycling().getPeriodS());
+            case PRECONDITION_TENTHS_CELSIUS -> new Action.Precondition(message.getPreconditionTenthsCelsius());
             case WATER_HEATER_SHED -> new Action.WaterHeaterShed();
             case BATTERY_DISCHARGE_W -> new Action.BatteryDischarge(message.getBatteryDischargeW());
             case CHARGING_LIMIT_W -> new Action.ChargingLimit(message.getChargingLimitW());

@@ -17,7 +17,7 @@ public sealed interface Action {
         }
     }
 
-    /** An action that reduces the load drawn from the grid. */
+    /** An action that departs from the appliance's own schedule, under a lease. */
     sealed interface Curtailment extends Action {}
 
     /** Thermostat: move the setpoint in the direction that uses less energy (up for cooling, down for heating). */
@@ -32,6 +32,13 @@ public sealed interface Action {
         public Cycling {
             Limits.checkRange("offPercent", offPercent, 0, 100);
             Limits.checkRange("periodSeconds", periodSeconds, 1, 86_400);
+        }
+    }
+
+    /** Thermostat: before an event, move the setpoint in the direction that uses more energy, to pre-cool or pre-heat. */
+    record Precondition(int offsetTenthsCelsius) implements Curtailment {
+        public Precondition {
+            Limits.checkRange("offsetTenthsCelsius", offsetTenthsCelsius, 0, 200);
         }
     }
 

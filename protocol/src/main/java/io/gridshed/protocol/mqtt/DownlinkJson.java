@@ -126,6 +126,9 @@ final class DownlinkJson {
                 json.putField("action", "cycling")
                         .putField("off_percent", cycling.offPercent())
                         .putField("period_s", cycling.periodSeconds());
+            case Action.Precondition precondition ->
+                json.putField("action", "precondition")
+                        .putField("offset_tenths_celsius", precondition.offsetTenthsCelsius());
             case Action.WaterHeaterShed _ -> json.putField("action", "water_heater_shed");
             case Action.BatteryDischarge discharge ->
                 json.putField("action", "battery_discharge").putField("power_w", discharge.powerWatts());
@@ -140,6 +143,7 @@ final class DownlinkJson {
             case "release" -> new Action.Release(json.getLong("release_at_ms"));
             case "setpoint_offset" -> new Action.SetpointOffset(json.getInt("offset_tenths_celsius"));
             case "cycling" -> new Action.Cycling(json.getInt("off_percent"), json.getInt("period_s"));
+            case "precondition" -> new Action.Precondition(json.getInt("offset_tenths_celsius"));
             case "water_heater_shed" -> new Action.WaterHeaterShed();
             case "battery_discharge" -> new Action.BatteryDischarge(json.getInt("power_w"));
             case "charging_limit" -> new Action.ChargingLimit(json.getInt("limit_w"));

@@ -8,6 +8,7 @@ final class PayloadCodes {
     static final int ACTION_WATER_HEATER_SHED = 3;
     static final int ACTION_BATTERY_DISCHARGE = 4;
     static final int ACTION_CHARGING_LIMIT = 5;
+    static final int ACTION_PRECONDITION = 6;
 
     static final int REPLY_CURRENT = 0;
     static final int REPLY_KEEPALIVE_ACK = 1;

@@ -162,6 +162,7 @@ public final class PayloadReader {
             case PayloadCodes.ACTION_WATER_HEATER_SHED -> new Action.WaterHeaterShed();
             case PayloadCodes.ACTION_BATTERY_DISCHARGE -> new Action.BatteryDischarge(readInt(input, "powerWatts"));
             case PayloadCodes.ACTION_CHARGING_LIMIT -> new Action.ChargingLimit(readInt(input, "limitWatts"));
+            case PayloadCodes.ACTION_PRECONDITION -> new Action.Precondition(readInt(input, "offsetTenthsCelsius"));
             default -> throw new MalformedMessageException("action code=" + code + " is unknown");
         };
     }

@@ -179,6 +179,8 @@ public final class PayloadWriter {
                 output.writeByte(PayloadCodes.ACTION_CYCLING)
                         .writeVarint(cycling.offPercent())
                         .writeVarint(cycling.periodSeconds());
+            case Action.Precondition precondition ->
+                output.writeByte(PayloadCodes.ACTION_PRECONDITION).writeVarint(precondition.offsetTenthsCelsius());
             case Action.WaterHeaterShed _ -> output.writeByte(PayloadCodes.ACTION_WATER_HEATER_SHED);
             case Action.BatteryDischarge discharge ->
                 output.writeByte(PayloadCodes.ACTION_BATTERY_DISCHARGE).writeVarint(discharge.powerWatts());

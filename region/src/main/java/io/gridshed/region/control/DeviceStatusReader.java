@@ -251,6 +251,9 @@ public final class DeviceStatusReader {
                 "move the setpoint by " + offset.offsetTenthsCelsius() / 10.0
                         + " degrees Celsius, up for cooling and down for heating";
             case Action.Cycling cycling -> "keep the compressor off " + cycling.offPercent() + "% of the time";
+            case Action.Precondition precondition ->
+                "pre-cool or pre-heat by " + precondition.offsetTenthsCelsius() / 10.0
+                        + " degrees Celsius until the event begins";
             case Action.WaterHeaterShed _ -> "heat water only to the comfort limit";
             case Action.BatteryDischarge discharge ->
                 discharge.powerWatts() == Integer.MAX_VALUE

@@ -89,6 +89,7 @@ abstract class ParametricAppliance extends Appliance {
         return switch (action) {
             case Action.SetpointOffset _, Action.Cycling _ ->
                 Math.min(loadWatts, ratedWatts * getThermostatShedFactor());
+            case Action.Precondition _ -> -behavior.rebound().peakFactor() * ratedWatts;
             case Action.WaterHeaterShed _ -> Math.min(loadWatts, ratedWatts);
             case Action.ChargingLimit limit -> Math.clamp(loadWatts - limit.limitWatts(), 0, ratedWatts);
             case Action.BatteryDischarge discharge ->

@@ -8,6 +8,7 @@ final class PhysicalThermostat extends Appliance {
     private static final double DESIGN_DIFFERENCE_CELSIUS = 13;
     private static final double HALF_DEADBAND_CELSIUS = 0.5;
     private static final int MINIMUM_OFF_STEPS = 5;
+    private static final double BUILT_IN_MINIMUM_CELSIUS = 19;
     private static final double BUILT_IN_MAXIMUM_CELSIUS = 28.5;
     private static final double HISTORY_CYCLES_PER_HOUR = 1;
 
@@ -85,6 +86,11 @@ final class PhysicalThermostat extends Appliance {
         if (action instanceof Action.SetpointOffset offset) {
             double offsetCelsius = setpointCelsius + offset.offsetTenthsCelsius() / 10.0;
             targetCelsius = Math.max(setpointCelsius, Math.min(offsetCelsius, highestCelsius - HALF_DEADBAND_CELSIUS));
+        } else if (action instanceof Action.Precondition precondition) {
+            double lowestCelsius = getMinimumCelsius() + COMFORT_MARGIN_CELSIUS + HALF_DEADBAND_CELSIUS;
+            targetCelsius = Math.min(
+                    setpointCelsius,
+                    Math.max(setpointCelsius - precondition.offsetTenthsCelsius() / 10.0, lowestCelsius));
         } else if (action instanceof Action.Cycling cycling) {
             // The phase differs by device, so that the fleet's off periods do not coincide.
             double cycle = getStepHour() * 3600 / cycling.periodSeconds() + drawUniform(0, "cycling phase");
@@ -105,7 +111,13 @@ final class PhysicalThermostat extends Appliance {
         // A resident's own setpoint may lie above the limit; reaching it is not the command's doing.
         double ownMaximumCelsius =
                 Math.max(baseline.celsius, setpointCelsius + HALF_DEADBAND_CELSIUS + COMFORT_MARGIN_CELSIUS);
-        return actual.celsius > Math.max(getMaximumCelsius(), ownMaximumCelsius);
+        return actual.celsius > Math.max(getMaximumCelsius(), ownMaximumCelsius)
+                || (getActiveAction() instanceof Action.Precondition
+                        && actual.isCooling
+                        && actual.celsius
+                                < Math.min(
+                                        getMinimumCelsius(),
+                                        setpointCelsius - HALF_DEADBAND_CELSIUS - COMFORT_MARGIN_CELSIUS));
     }
 
     @Override
@@ -132,6 +144,10 @@ final class PhysicalThermostat extends Appliance {
         if (!zone.isCooling) {
             zone.offStepCount++;
         }
+    }
+
+    private double getMinimumCelsius() {
+        return resolveLimit(getComfortLimit().minimumTenths(), BUILT_IN_MINIMUM_CELSIUS);
     }
 
     private double getMaximumCelsius() {

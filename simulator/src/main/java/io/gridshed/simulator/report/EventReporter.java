@@ -96,6 +96,7 @@ final class EventReporter {
                                                     findEndMicros(region, requests, schedule, eventResults),
                                                     intervalMicros))));
         }
+        long lastTruthSeconds = runEndMicros / MICROS_PER_SECOND;
         RoaringBitmap commanded = devices.getCommandedDevices();
         RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
         return new Report.Event(
@@ -110,6 +111,8 @@ final class EventReporter {
                         schedule.endMicros() / MICROS_PER_SECOND,
                         runEndMicros / MICROS_PER_SECOND,
                         applianceMinuteSeconds),
+                shed.findPeakReboundMegawatts(schedule.startMicros() / MICROS_PER_SECOND, lastTruthSeconds),
+                shed.findPeakRampMegawatts(schedule.startMicros() / MICROS_PER_SECOND, lastTruthSeconds),
                 buildMinutes(eventId, schedule, shed));
     }
 

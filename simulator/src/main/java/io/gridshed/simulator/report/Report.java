@@ -124,6 +124,9 @@ public record Report(
             @JsonProperty("largest_restore_step_mw") @Nullable
             Double largestRestoreStepMegawatts,
 
+            @JsonProperty("max_rebound_mw") double maxReboundMegawatts,
+            @JsonProperty("max_ramp_mw_per_minute") double maxRampMegawattsPerMinute,
+
             List<Minute> minutes) {}
 
     /** Means over one minute of the timeline that lies wholly between the event's start and its end or cancel. */
