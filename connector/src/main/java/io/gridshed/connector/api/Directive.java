@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param curtailment null for the appliance's own schedule
  * @param startMillis the region time at which the curtailment starts; 0 for immediately
  * @param endMillis the region time at which the equipment must end the curtailment by itself
+ * @param isShortening whether this is a release that ends the running curtailment later. It must never start one.
  */
 public record Directive(
         SequenceNumber sequenceNumber,
@@ -20,7 +21,18 @@ public record Directive(
         Action.@Nullable Curtailment curtailment,
         ComfortLimit comfortLimit,
         long startMillis,
-        long endMillis) {
+        long endMillis,
+        boolean isShortening) {
+    public Directive(
+            SequenceNumber sequenceNumber,
+            String eventId,
+            Action.@Nullable Curtailment curtailment,
+            ComfortLimit comfortLimit,
+            long startMillis,
+            long endMillis) {
+        this(sequenceNumber, eventId, curtailment, comfortLimit, startMillis, endMillis, /* isShortening= */ false);
+    }
+
     public static Directive createRelease(SequenceNumber sequenceNumber, String eventId) {
         return new Directive(sequenceNumber, eventId, null, ComfortLimit.APPLIANCE_DEFAULT, 0, 0);
     }

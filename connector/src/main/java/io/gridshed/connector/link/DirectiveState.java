@@ -50,7 +50,8 @@ record DirectiveState(Directive directive, long startByMillis, long sendDeadline
                     running.curtailment(),
                     running.comfortLimit(),
                     running.startMillis(),
-                    endMillis);
+                    endMillis,
+                    /* isShortening= */ true);
         } else {
             directive = Directive.createRelease(number, state.eventId());
         }

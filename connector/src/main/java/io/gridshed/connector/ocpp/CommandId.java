@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The directive that a profile call carries out. It is part of the message identifier, so that a charger's log names it. */
-public record CommandId(SequenceNumber sequenceNumber, String eventId) {
-    private static final Pattern MESSAGE_ID = Pattern.compile("\\w+:([0-9a-z]{1,12}):([0-9a-z]{1,12}):(.*)");
+public record CommandId(SequenceNumber sequenceNumber, String eventId, boolean isShortening) {
+    private static final Pattern MESSAGE_ID = Pattern.compile("\\w+:([0-9a-z]{1,12}):([0-9a-z]{1,12})([:-])(.*)");
     private static final CharMatcher UNSAFE_CHARACTERS =
             CharMatcher.inRange('-', 'z').and(CharMatcher.isNot('\\')).negate();
 
@@ -20,13 +20,14 @@ public record CommandId(SequenceNumber sequenceNumber, String eventId) {
                         new SequenceNumber(
                                 Long.parseLong(match.group(1), Character.MAX_RADIX),
                                 Long.parseLong(match.group(2), Character.MAX_RADIX)),
-                        match.group(3))
+                        match.group(4),
+                        match.group(3).equals("-"))
                 : null;
     }
 
     String formatSuffix() {
         return ":" + Long.toString(sequenceNumber.epoch(), Character.MAX_RADIX) + ":"
-                + Long.toString(sequenceNumber.index(), Character.MAX_RADIX) + ":"
+                + Long.toString(sequenceNumber.index(), Character.MAX_RADIX) + (isShortening ? "-" : ":")
                 + UNSAFE_CHARACTERS.replaceFrom(eventId, '_');
     }
 }

@@ -82,6 +82,10 @@ final class ProfileReconciler {
             planner.stopProbe(nowMillis);
             return trySendWrite(new ProfileWrite(directive, null), nowMillis);
         }
+        if (directive.isShortening()) {
+            planner.stopProbe(nowMillis);
+            return trySendWrite(new ProfileWrite(directive, shortenAcceptedProfile(directive, nowMillis)), nowMillis);
+        }
         // The charger keeps its profile meanwhile, so that a reconnect causes no load step.
         return setup.isIdentified()
                 && trySendWrite(
@@ -114,6 +118,18 @@ final class ProfileReconciler {
         return true;
     }
 
+    private @Nullable ChargingProfile shortenAcceptedProfile(Directive directive, long nowMillis) {
+        ChargingProfile held = accepted == null ? null : accepted.profile();
+        if (held == null) {
+            return null;
+        }
+        var shortened = new ChargingProfile(
+                held.limitWatts(),
+                held.startMillis(),
+                Math.min(held.endMillis(), directive.endMillis() - ChargerClock.TOLERANCE_MILLIS));
+        return shortened.isActiveAt(nowMillis) ? shortened : null;
+    }
+
     private boolean trySendWrite(ProfileWrite write, long nowMillis) {
         if (write.equals(accepted)) {
             return false;
@@ -127,7 +143,8 @@ final class ProfileReconciler {
             accepted = null;
             calls.sendCall(
                     profile == null ? dialect.createClearProfile() : createSetProfile(profile, nowMillis),
-                    new CommandId(directive.sequenceNumber(), directive.eventId()).formatSuffix(),
+                    new CommandId(directive.sequenceNumber(), directive.eventId(), directive.isShortening())
+                            .formatSuffix(),
                     result -> handleResult(write, result.path("status").asText()));
         }
         return isAllowed;
@@ -139,7 +156,10 @@ final class ProfileReconciler {
             accepted = write;
             curtailments.addChange(nowMillis, write.directive().sequenceNumber(), write.profile());
             boolean hasEnded = write.directive().endMillis() - ChargerClock.TOLERANCE_MILLIS < nowMillis + 1000;
-            if (write.profile() != null || !write.directive().isCurtailment() || hasEnded) {
+            if (write.profile() != null
+                    || !write.directive().isCurtailment()
+                    || write.directive().isShortening()
+                    || hasEnded) {
                 device.confirmDirective(write.directive());
             }
         } else if (write.profile() == null) {

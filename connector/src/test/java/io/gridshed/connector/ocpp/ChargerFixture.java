@@ -129,6 +129,17 @@ final class ChargerFixture {
                     endMillis));
         }
 
+        Directive sendLaterRelease(int delaySeconds) {
+            return sendDirective(new Directive(
+                    new SequenceNumber(1, ++logIndex),
+                    "E1",
+                    new Action.ChargingLimit(0),
+                    ComfortLimit.APPLIANCE_DEFAULT,
+                    0,
+                    nowMillis + 1000L * delaySeconds,
+                    /* isShortening= */ true));
+        }
+
         Directive sendRelease() {
             return sendDirective(Directive.createRelease(new SequenceNumber(1, ++logIndex), "E1"));
         }

@@ -120,6 +120,20 @@ class ChargerQuirkTest {
         assertThat(charger.readPowerWatts()).isEqualTo(2400);
     }
 
+    @Test
+    void restartsNoCurtailmentUnderARampedRelease() {
+        List<TestCharger> chargers = curtailChargers(ChargerQuirk.IGNORES_WATT_LIMITS);
+        chargers.forEach(charger -> charger.sendLaterRelease(400));
+        fixture.advanceSeconds(60);
+        assertThat(chargers.getFirst().readPowerWatts())
+                .as("after a probe's expiry")
+                .isEqualTo(RATED_WATTS);
+        fixture.advanceSeconds(330);
+        assertThat(chargers.getLast().readPowerWatts()).isEqualTo(MIN_WATTS);
+        fixture.advanceSeconds(10);
+        assertThat(chargers).extracting(TestCharger::readPowerWatts).containsOnly(RATED_WATTS);
+    }
+
     private List<TestCharger> curtailChargers(ChargerQuirk quirk) {
         List<TestCharger> chargers =
                 Stream.generate(() -> fixture.connectCharger(quirk)).limit(20).toList();

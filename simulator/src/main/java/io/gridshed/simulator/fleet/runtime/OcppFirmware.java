@@ -153,7 +153,7 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
     public void applyLimit(@Nullable StoredProfile profile) {
         if (profile == null || profile.commandId() == null) {
             device.endCurtailment(device.getDeviceMillis());
-        } else {
+        } else if (!profile.commandId().isShortening()) {
             device.startCurtailment(device.getDeviceMillis(), createState(profile.commandId(), profile));
         }
     }
@@ -180,14 +180,18 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
 
     /** Returns the command for the history, whose expiry is the lease from which the connector derived the profile's end. */
     private static DesiredState createState(CommandId commandId, @Nullable StoredProfile profile) {
+        long endMillis = profile == null ? 0 : profile.endMillis() + ChargerClock.TOLERANCE_MILLIS;
+        Action action = profile == null || commandId.isShortening()
+                ? new Action.Release(endMillis)
+                : new Action.ChargingLimit(profile.limitWatts());
         return new DesiredState(
                 commandId.sequenceNumber(),
                 commandId.eventId(),
                 /* eventRevision= */ 0,
-                profile == null ? Action.RELEASE : new Action.ChargingLimit(profile.limitWatts()),
+                action,
                 ComfortLimit.APPLIANCE_DEFAULT,
                 /* notBeforeMillis= */ 0,
-                profile == null ? 0 : profile.endMillis() + ChargerClock.TOLERANCE_MILLIS);
+                commandId.isShortening() ? 0 : endMillis);
     }
 
     /** The listener's methods run on an I/O thread, and only hand over to the event loop. */
