@@ -113,7 +113,7 @@ public final class ConnectorProcess implements Closeable {
         }
         var counters = new GatewayCounters();
         MqttTransport transport = MqttTransport.startTransport(
-                link.createMqttBackend(connector.createNodeListSelector(context.region()), SystemTimeSource.INSTANCE),
+                link.createMqttBackend(connector.createNodeListSelector(context.region())),
                 config.getSettings(GatewaySettings.SECTION, GatewaySettings.class, GatewaySettings.DEFAULTS),
                 counters,
                 context.bindAddress(),

@@ -78,8 +78,8 @@ public final class ConnectorLink implements CellLink {
     }
 
     /** Returns what serves an MQTT port over this link. */
-    public MqttBackend createMqttBackend(Function<String, NodeList> getNodeList, TimeSource timeSource) {
-        return new RelayBackend(this, homeCell, context, getNodeList, timeSource);
+    public MqttBackend createMqttBackend(Function<String, NodeList> getNodeList) {
+        return new RelayBackend(this, homeCell, context, getNodeList);
     }
 
     @Override

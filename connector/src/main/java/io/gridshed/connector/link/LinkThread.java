@@ -16,17 +16,23 @@ final class LinkThread {
     private static final int MAX_TASK_COUNT_PER_RUN = 16_384;
 
     private final TimeSource timeSource;
+    private final long originNanos;
     private final Counter failureCounter;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
     LinkThread(TimeSource timeSource, MeterRegistry metrics) {
         this.timeSource = timeSource;
+        originNanos = timeSource.getMonotonicNanos();
         failureCounter = metrics.counter("gridshed.connector.tasks.failed");
     }
 
-    /** Returns the monotonic time. Any thread may call this. */
+    /** Returns the monotonic time since the link was created. Any thread may call this. */
     long getNowMillis() {
-        return Math.floorDiv(timeSource.getMonotonicNanos(), 1_000_000);
+        return getNowNanos() / 1_000_000;
+    }
+
+    long getNowNanos() {
+        return timeSource.getMonotonicNanos() - originNanos;
     }
 
     /** Any thread may call this. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.gridshed.connector.api.CellLink;
 import io.gridshed.connector.api.DeviceProfile;
-import io.gridshed.core.time.TimeSource;
 import io.gridshed.gateway.mqtt.MqttBackend;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.DeviceIdentity;
@@ -27,24 +26,18 @@ final class RelayBackend implements MqttBackend {
     private final CellClient homeCell;
     private final LinkContext context;
     private final Function<String, NodeList> getNodeList;
-    private final TimeSource timeSource;
+
     private final AtomicInteger deviceCount = new AtomicInteger();
     private final Map<String, Integer> indexesByDeviceId = new ConcurrentHashMap<>();
 
     /** By device identifier: the profile of the newest login, until the cell refuses it. */
     private final Map<String, DeviceProfile> validProfiles = new ConcurrentHashMap<>();
 
-    RelayBackend(
-            CellLink link,
-            CellClient homeCell,
-            LinkContext context,
-            Function<String, NodeList> getNodeList,
-            TimeSource timeSource) {
+    RelayBackend(CellLink link, CellClient homeCell, LinkContext context, Function<String, NodeList> getNodeList) {
         this.link = link;
         this.homeCell = homeCell;
         this.context = context;
         this.getNodeList = getNodeList;
-        this.timeSource = timeSource;
     }
 
     @Override
@@ -99,7 +92,7 @@ final class RelayBackend implements MqttBackend {
 
     @Override
     public long getMonotonicNanos() {
-        return timeSource.getMonotonicNanos();
+        return context.thread().getNowNanos();
     }
 
     private DeviceIdentity recordLogin(DeviceProfile profile) {

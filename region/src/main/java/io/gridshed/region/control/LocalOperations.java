@@ -125,7 +125,11 @@ public final class LocalOperations {
                         .orElseGet(() -> state.listDeviceSpellings(request.deviceIds())));
         commitChange(
                 requested, action.setAddRestriction(restriction), "add_exemption", () -> findUnknownSubject(request));
-        return createResponse(action, null, null, restriction.getRestrictionId());
+        return createResponse(action, null, null, restriction.getRestrictionId())
+                .withUnreleasedEquipment(
+                        statusReader.hasUnreleasedEquipment(restriction.getRestrictionId())
+                                ? List.of(region)
+                                : List.of());
     }
 
     /** Ends the exemption for the devices that this region owns. Those of other regions stay exempt. */

@@ -178,4 +178,12 @@ public final class StatusReader {
                 .setMeasurement(round.measurement())
                 .build();
     }
+
+    /** Returns whether equipment of the restriction may still hold or apply a curtailment. */
+    boolean hasUnreleasedEquipment(String restrictionId) {
+        return new EquipmentReleases(state, observations, control)
+                        .findUnreleased(restrictionId)
+                        .getDeviceCount()
+                > 0;
+    }
 }

@@ -3,6 +3,7 @@ package io.gridshed.simulator.check;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.ListMultimap;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.simulator.history.HistorySource;
@@ -29,6 +30,11 @@ final class DeviceFacts {
             String transport,
             boolean isExempt,
             boolean isOptedOut) {
+        /** Returns whether the device is behind an adapter, which may turn one desired state into several commands. */
+        boolean isEquipment() {
+            return transport.equals(ConnectorConfig.OCPP_KIND) || transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND);
+        }
+
         /** Returns when the first move was sent, or {@link RunFacts#NEVER}. */
         long getFirstMoveMicros() {
             return moves.isEmpty() ? RunFacts.NEVER : moves.getFirst().sentMicros();

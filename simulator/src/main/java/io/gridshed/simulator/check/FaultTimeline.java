@@ -59,12 +59,13 @@ final class FaultTimeline {
         for (RunRecord.Node node : nodes) {
             var server = new Server(node.nodeId(), node.site());
             serversBySite.put(node.site(), server);
-            if (Server.isConnectorSite(node.site())) {
-                connectorOutages.addProcess(server);
-            } else if (node.isVoter()) {
+            if (node.isVoter()) {
                 votersBySite.put(node.site(), server);
             }
         }
+        serversBySite.values().stream()
+                .filter(server -> Server.isConnectorSite(server.site()))
+                .forEach(connectorOutages::addProcess);
         serversBySite.keySet().removeIf(Server::isConnectorSite);
         records.stream().sorted(comparingLong(ServerFaultRecord::startedMicros)).forEach(this::addRecord);
     }

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** P2: all rows of a device that carry one sequence number, delivered or lost, carry the same content. */
+/** P2: all rows of a device that carry one sequence number, delivered or lost, carry the same content. Those of equipment carry the same event. */
 final class SequenceUniquenessChecker extends PromiseChecker {
     private static final int ENTRY_LENGTH = 4;
 
@@ -28,8 +28,9 @@ final class SequenceUniquenessChecker extends PromiseChecker {
         if (command == null) {
             return;
         }
-        long fingerprint = computeFingerprint(command);
-        long detail = computeDetailFingerprint(command);
+        boolean isEquipment = facts.devices.getAttributes(device).isEquipment();
+        long fingerprint = isEquipment ? hashText(command.eventId()) : computeFingerprint(command);
+        long detail = isEquipment ? NO_DETAIL : computeDetailFingerprint(command);
         long[] known = commands[device];
         int length = known == null ? 0 : known.length;
         for (int offset = length - ENTRY_LENGTH; known != null && offset >= 0; offset -= ENTRY_LENGTH) {

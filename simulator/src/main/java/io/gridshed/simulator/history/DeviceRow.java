@@ -5,7 +5,7 @@ package io.gridshed.simulator.history;
  *
  * @param linkClass the {@code class} of its home's link; empty if unknown
  * @param substation empty if unknown
- * @param transport as in the scenario key {@code transports}; empty if unknown
+ * @param transport as a scenario names it; empty if unknown
  */
 public record DeviceRow(
         String deviceId,
