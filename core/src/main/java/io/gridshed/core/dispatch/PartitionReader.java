@@ -69,12 +69,7 @@ public final class PartitionReader {
             case COUNT_EVENT_ID ->
                 answer.setEventCounts(countEventDevices(getEvent(query.getCountEventId(), query), devices, reports));
             case COUNT_HEARD_SINCE_MILLIS ->
-                answer.setDeviceCount(Bitmaps.filterBitmap(
-                                devices,
-                                deviceIndex ->
-                                        observations.getLastHeardMillis(deviceIndex) >= query.getCountHeardSinceMillis()
-                                                && registry.isOwned(deviceIndex))
-                        .getCardinality());
+                answer.mergeFrom(sumHeardDevices(query.getCountHeardSinceMillis(), devices, reports));
             case FIND_PRESENCE_CHANGES -> {
                 discardStoppedSamplers(query.getTimeMillis());
                 answer.setPresenceChanges(presence.findChanges(query.getFindPresenceChanges(), devices, reports));
@@ -87,6 +82,28 @@ public final class PartitionReader {
             case KIND_NOT_SET -> throw new IllegalArgumentException("query=" + query + " has no known kind");
         }
         return answer.build();
+    }
+
+    private ObservationAnswer sumHeardDevices(long sinceMillis, RoaringBitmap devices, DeviceReports reports) {
+        int heardCount = 0;
+        int reportingCount = 0;
+        long powerWatts = 0;
+        for (var iterator = devices.getIntIterator(); iterator.hasNext(); ) {
+            int deviceIndex = iterator.next();
+            if (observations.getLastHeardMillis(deviceIndex) >= sinceMillis && registry.isOwned(deviceIndex)) {
+                heardCount++;
+                long measurement = reports.getMeasurement(deviceIndex);
+                if (measurement != PowerMeasurement.UNKNOWN) {
+                    reportingCount++;
+                    powerWatts += PowerMeasurement.getPowerWatts(measurement);
+                }
+            }
+        }
+        return ObservationAnswer.newBuilder()
+                .setDeviceCount(heardCount)
+                .setReportingCount(reportingCount)
+                .setPowerWatts(powerWatts)
+                .build();
     }
 
     private RegionEvent getEvent(String eventId, ObservationQuery query) {

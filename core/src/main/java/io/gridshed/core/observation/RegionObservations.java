@@ -49,11 +49,20 @@ public record RegionObservations(RegionState state, DeviceObservations local, Qu
 
     /** Returns the number of owned devices that were heard at or after {@code sinceMillis}. */
     public int countHeardDevices(long sinceMillis) {
-        return runQuery(
-                        ObservationQuery.newBuilder().setCountHeardSinceMillis(sinceMillis),
-                        ObservationAnswer::getDeviceCount)
-                .stream()
-                .reduce(0, Integer::sum);
+        return sumHeardDevices(sinceMillis, sinceMillis).getDeviceCount();
+    }
+
+    /** Returns that number, and the power of those devices at {@code nowMillis}. */
+    public ObservationAnswer sumHeardDevices(long sinceMillis, long nowMillis) {
+        var total = ObservationAnswer.newBuilder();
+        for (ObservationAnswer answer : runQuery(
+                ObservationQuery.newBuilder().setTimeMillis(nowMillis).setCountHeardSinceMillis(sinceMillis),
+                Function.identity())) {
+            total.setDeviceCount(total.getDeviceCount() + answer.getDeviceCount())
+                    .setReportingCount(total.getReportingCount() + answer.getReportingCount())
+                    .setPowerWatts(total.getPowerWatts() + answer.getPowerWatts());
+        }
+        return total.build();
     }
 
     /** Returns how each partition differs from the presence that this node has applied, or from a later one. */
