@@ -4,7 +4,6 @@ import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
-import io.gridshed.center.log.FilePageStore;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
@@ -18,7 +17,6 @@ import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TopologyService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.PageStore;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
@@ -29,13 +27,13 @@ import io.gridshed.server.log.TopologyFollower;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.rpc.RpcServer;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TaskRunner;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** One node of the center: its replica of the log, the loops that reconcile the regions, and the operator API. */
@@ -47,22 +45,20 @@ public final class CenterNode {
             var tokenChecks = new TokenCheckService();
             closer.register(RpcServer.startServer(
                     context, List.of(new WallClockService(context.timeSource()), tokenChecks))::close);
-            return tokenChecks.attachApi(
-                    startSubsystems(context, closer, () -> new FilePageStore(context.dataDirectory())));
+            return tokenChecks.attachApi(startSubsystems(context, closer));
         });
     }
 
-    /** Starts all but the HTTPS server, with the whole state in memory, and registers each subsystem with {@code closer}. */
+    /** Starts all but the HTTPS server, and registers each subsystem with {@code closer}. */
     public static RunningNode.OperatorApi startSubsystems(NodeContext context, Closer closer) throws IOException {
-        return startSubsystems(context, closer, () -> PageStore.IN_MEMORY);
-    }
 
-    private static RunningNode.OperatorApi startSubsystems(
-            NodeContext context, Closer closer, Supplier<PageStore> createPageStore) throws IOException {
         CenterSettings settings = context.config().getSettings("center", CenterSettings.class, CenterSettings.DEFAULT);
         var resultChains = new ResultVersionChains();
+        RecordStorage storage =
+                context.runtime().createRecordStorage(context.dataDirectory().resolve("records"));
+        closer.register(storage::close);
         var stateMachine =
-                new CenterStateMachine(resultChains, context.runtime().getWaiter(), createPageStore);
+                new CenterStateMachine(resultChains, context.runtime().getWaiter(), storage);
         ReplicatedLog log = ArchivedLog.startLog(
                 context,
                 LogKind.CENTER,

@@ -12,11 +12,9 @@ import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Keeps the result versions in the center's log. */
 public record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
-    private static final int AUDIT_BATCH_SIZE = 1000;
 
     @Override
     public ResultEntryOutcome appendEntry(EventVersionEntry entry) {
@@ -51,11 +49,7 @@ public record ReplicaVersionLog(CenterReplica replica) implements VersionLog {
         // A long detail is truncated, and then is not valid JSON.
         Pattern detailPrefix =
                 Pattern.compile("^" + Pattern.quote("[" + new TextNode(eventId) + ",{\"method\":\"") + "([^\"]+)\"");
-        int recordCount = replica.readCurrentState(state -> state.getAuditLog().countRecordsUpTo(Long.MAX_VALUE));
-        return IntStream.iterate(recordCount, endIndex -> endIndex > 0, endIndex -> endIndex - AUDIT_BATCH_SIZE)
-                .mapToObj(endIndex -> replica.readState(state -> state.getAuditLog()
-                        .listRecords(Math.max(0, endIndex - AUDIT_BATCH_SIZE), Math.min(endIndex, AUDIT_BATCH_SIZE))))
-                .flatMap(records -> records.reversed().stream())
+        return replica.readCurrentState(state -> state.getAuditLog().streamEarlierRecords(Long.MAX_VALUE))
                 .filter(record -> record.getAction().equals(METHOD_CHANGE_ACTION)
                         && record.getRefusal().isEmpty())
                 .flatMap(record -> detailPrefix

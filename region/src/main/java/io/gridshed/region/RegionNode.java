@@ -74,6 +74,7 @@ public final class RegionNode {
         if (context.node().isVoter()) {
 
             ResultStore resultStore = ResultStore.openStore(context);
+            closer.register(resultStore::close);
 
             RegionReadings readings = RegionReadings.startReadings(
                     context,

@@ -7,12 +7,13 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.PageStore;
 import io.gridshed.core.center.proto.CenterEntry;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.store.RecordStore;
 import io.gridshed.replication.MessageFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +22,6 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a {@link CenterState} under a lock, and wakes the threads that wait for it to change. */
@@ -36,20 +36,18 @@ public final class CenterStateMachine implements StateMachine {
     private final SetMultimap<String, Condition> conditionsByRequestId = LinkedHashMultimap.create();
 
     private final TimedWaiter waiter;
-    private final Supplier<PageStore> createPageStore;
+    private final RecordStorage storage;
     private CenterState state;
 
     public CenterStateMachine(ResultVersionChains resultVersions) {
-        this(resultVersions, TimedWaiter.SYSTEM, () -> PageStore.IN_MEMORY);
+        this(resultVersions, TimedWaiter.SYSTEM, RecordStorage.IN_MEMORY);
     }
 
-    /** @param createPageStore is called for the first state, and for each restored snapshot */
-    public CenterStateMachine(
-            ResultVersionChains resultVersions, TimedWaiter waiter, Supplier<PageStore> createPageStore) {
-        this.createPageStore = createPageStore;
+    public CenterStateMachine(ResultVersionChains resultVersions, TimedWaiter waiter, RecordStorage storage) {
+        this.storage = storage;
         this.resultVersions = resultVersions;
         this.waiter = waiter;
-        state = createState();
+        state = createState(storage.createStore());
     }
 
     @Override
@@ -64,12 +62,16 @@ public final class CenterStateMachine implements StateMachine {
     @Override
     public Snapshot captureSnapshot() {
         Stream<SnapshotRecord> records = readState(CenterState::captureSnapshot);
-        return directory -> MessageFiles.writeMessages(directory.resolve(SNAPSHOT_FILE_NAME), records);
+        Snapshot store = storage.captureSnapshot();
+        return directory -> {
+            store.writeTo(directory);
+            MessageFiles.writeMessages(directory.resolve(SNAPSHOT_FILE_NAME), records);
+        };
     }
 
     @Override
     public void restoreSnapshot(Path directory) throws IOException {
-        var restored = createState();
+        var restored = createState(storage.restoreStore(directory));
         MessageFiles.readMessages(directory.resolve(SNAPSHOT_FILE_NAME), SnapshotRecord.parser(), records -> {
             SnapshotRecord record;
             do {
@@ -116,8 +118,8 @@ public final class CenterStateMachine implements StateMachine {
         }
     }
 
-    private CenterState createState() {
-        var created = new CenterState(resultVersions, createPageStore.get());
+    private CenterState createState(RecordStore store) {
+        var created = new CenterState(resultVersions, store);
         created.getOutbox()
                 .setConfirmationListener(
                         requestId -> conditionsByRequestId.get(requestId).forEach(Condition::signalAll));

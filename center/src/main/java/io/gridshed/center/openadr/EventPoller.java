@@ -108,7 +108,11 @@ final class EventPoller {
                 .sorted(Comparator.comparing(entry -> !Documents.isCancellation(entry.getValue())))
                 .forEachOrdered(entry -> {
                     try {
-                        tryDocument(entry.getKey(), entry.getValue(), storedEvents.get(entry.getKey()), programs);
+                        tryDocument(
+                                entry.getKey(),
+                                entry.getValue(),
+                                storedEvents.computeIfAbsent(entry.getKey(), events::findSealedEvent),
+                                programs);
                     } catch (IOException | RuntimeException e) {
                         // One event must not hold up the others.
                         failures.add(createFailure(entry.getKey(), e));

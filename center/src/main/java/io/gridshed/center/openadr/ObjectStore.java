@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads and changes the OpenADR objects in the center's log. Thread-safe. */
 final class ObjectStore {
@@ -54,6 +55,11 @@ final class ObjectStore {
     /** Reads after a barrier. */
     List<OpenAdrObject> listObjects(OpenAdrObject.Type type) {
         return replica.readCurrentState(state -> state.getOpenAdr().listObjects(type));
+    }
+
+    /** Includes the sealed events, which {@link #listObjects} lacks. */
+    Stream<OpenAdrObject> streamEvents() {
+        return replica.readCurrentState(state -> state.getOpenAdr().streamEvents());
     }
 
     /** Reads after a barrier. Finds tombstones, but no polled events. */

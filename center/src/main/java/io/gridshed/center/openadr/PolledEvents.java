@@ -12,18 +12,34 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The stored events of one outside server. Thread-safe. */
 record PolledEvents(String serverName, CenterReplica replica, ObjectStore store, EventDispatcher dispatcher) {
     private static final int MAX_ATTEMPT_COUNT = 5;
 
-    /** Returns the newest event of each remote identifier, after a barrier. */
+    /** Returns the newest event of each remote identifier that has an unsealed one, after a barrier. */
     Map<String, OpenAdrObject> listEvents() {
         Map<String, OpenAdrObject> events = new LinkedHashMap<>();
-        store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
-                .filter(event -> event.getOrigin().getServerName().equals(serverName))
-                .forEach(event -> events.put(event.getOrigin().getRemoteId(), event));
-        return events;
+        return replica.readCurrentState(state -> {
+            state.getOpenAdr().listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
+                    .map(OpenAdrObject::getOrigin)
+                    .filter(origin -> origin.getServerName().equals(serverName))
+                    .forEach(origin -> events.put(
+                            origin.getRemoteId(),
+                            state.getOpenAdr()
+                                    .findPolledEvent(serverName, origin.getRemoteId())
+                                    .orElseThrow()));
+            return events;
+        });
+    }
+
+    /** Returns the newest event of {@code remoteId} if it is sealed, and so has not changed since {@link #listEvents}. */
+    @Nullable
+    OpenAdrObject findSealedEvent(String remoteId) {
+        return replica.readState(state ->
+                        state.getOpenAdr().findPolledEvent(serverName, remoteId).filter(state.getOpenAdr()::isSealed))
+                .orElse(null);
     }
 
     /** Returns whether {@code stored} may still curtail a device. */

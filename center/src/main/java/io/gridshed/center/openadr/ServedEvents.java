@@ -48,7 +48,7 @@ final class ServedEvents {
     /** @param isActiveOnly leaves out the events that have ended or were cancelled */
     Stream<OpenAdrObject> streamEvents(boolean isActiveOnly) {
         long nowMillis = replica.getEarliestEpochMillis();
-        return store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
+        return (isActiveOnly ? store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream() : store.streamEvents())
                 .filter(event -> !event.hasOrigin() && isVisible(event))
                 .filter(event -> !isActiveOnly
                         || dispatcher

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 record ServedReports(ObjectStore store, ResultReports resultReports) {
     /** Returns the reports on the served events that satisfy {@code eventFilter}, deleted ones too, oldest first. */
     Stream<OpenAdrObject> streamReports(Predicate<OpenAdrObject> eventFilter) {
-        Map<String, OpenAdrObject> events = store.listObjects(OpenAdrObject.Type.TYPE_EVENT).stream()
+        Map<String, OpenAdrObject> events = store.streamEvents()
                 .filter(event -> !event.hasOrigin() && eventFilter.test(event))
                 .collect(Collectors.toMap(OpenAdrObject::getId, event -> event));
         return Stream.concat(

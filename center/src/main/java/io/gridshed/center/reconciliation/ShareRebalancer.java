@@ -40,7 +40,7 @@ final class ShareRebalancer {
         if (!replica.isLeader()) {
             return;
         }
-        List<EventRecord> events = replica.readState(state -> state.getEvents().listEvents()).stream()
+        List<EventRecord> events = replica.readState(state -> state.getEvents().listUnsealedEvents()).stream()
                 .filter(event -> !event.getIsCancelled()
                         && replica.getEpochMillis() < event.getEndMillis()
                         && event.getSharesCount() > 1)

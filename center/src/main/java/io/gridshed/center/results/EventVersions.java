@@ -25,11 +25,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and extends the center's chains of result versions. Any node may call any method. */
 record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey signingKey, TimeSource timeSource) {
+    private static final int READ_BATCH_SIZE = 100;
+
     List<String> getRegions(String eventId) {
         return log.findRegions(eventId)
                 .orElseThrow(() -> ProblemType.NOT_FOUND.createException("event_id=" + eventId + " does not exist"));
@@ -42,7 +45,10 @@ record EventVersions(VersionLog log, ResultVersionChains chains, PrivateKey sign
     }
 
     Stream<ResultVersion> streamNewestVersions(String afterEventId) {
-        return awaitArchived(chains.listNewestVersions(afterEventId)).stream().map(EventVersions::parseEntry);
+        return chains.streamNewestVersions(afterEventId)
+                .gather(Gatherers.windowFixed(READ_BATCH_SIZE))
+                .flatMap(batch -> awaitArchived(batch).stream())
+                .map(EventVersions::parseEntry);
     }
 
     /** Returns the hash under which the center lists a region's version, or an empty string if it lists none. */

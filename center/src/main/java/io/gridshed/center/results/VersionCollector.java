@@ -1,10 +1,7 @@
 package io.gridshed.center.results;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
@@ -17,7 +14,6 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.server.results.RegionResultsClient;
 import io.gridshed.server.results.proto.MethodUse;
 import io.gridshed.server.results.proto.VersionRequest;
@@ -29,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -61,11 +59,9 @@ final class VersionCollector {
 
     private final Map<Share, Long> retryMillis = new ConcurrentHashMap<>();
 
-    /** Each pass needs the newest manifest of every event that ever ran. Weak keys are compared by identity. */
-    private final LoadingCache<EventVersionEntry, EventManifest> parsedManifests = CacheBuilder.newBuilder()
-            .weakKeys()
-            .build(CacheLoader.from(
-                    entry -> EventVersions.parseEventManifest(entry).manifest()));
+    private final Map<String, RegionVersionFeed> feedsByRegion = new ConcurrentHashMap<>();
+    /** The events whose newest version had a missing region when it was last read. */
+    private final Set<String> incompleteEventIds = new ConcurrentSkipListSet<>();
 
     VersionCollector(
             EventVersions versions,
@@ -171,16 +167,11 @@ final class VersionCollector {
 
     /** Lists what the regions have published by themselves, and asks missing regions again. Not thread-safe. */
     void collectVersions() {
-        Map<String, EventManifest> newestByEventId = Maps.uniqueIndex(
-                Lists.transform(versions.chains().listNewestVersions(""), parsedManifests::getUnchecked),
-                EventManifest::eventId);
-        Map<String, List<PublishedManifest<RegionalManifest>>> additionsByEventId = callRegions(
-                        listRegions.get(),
-                        region -> fetchAdditions(region, newestByEventId),
-                        new ConcurrentLinkedQueue<>())
-                .stream()
-                .collect(Collectors.groupingBy(
-                        regional -> regional.manifest().eventId(), TreeMap::new, Collectors.toList()));
+
+        Map<String, List<PublishedManifest<RegionalManifest>>> additionsByEventId =
+                callRegions(listRegions.get(), this::fetchAdditions, new ConcurrentLinkedQueue<>()).stream()
+                        .collect(Collectors.groupingBy(
+                                regional -> regional.manifest().eventId(), TreeMap::new, Collectors.toList()));
         pendingSinceMillis.keySet().retainAll(additionsByEventId.keySet());
         long nowMillis = getMonotonicMillis();
         additionsByEventId.forEach((eventId, additions) -> {
@@ -190,7 +181,7 @@ final class VersionCollector {
             List<String> addedRegions = additions.stream()
                     .map(regional -> regional.manifest().region())
                     .toList();
-            EventManifest newest = newestByEventId.get(eventId);
+            EventManifest newest = findNewestManifest(eventId).orElse(null);
             boolean fillsGap =
                     newest != null && newest.missingRegions().stream().anyMatch(addedRegions::contains);
             boolean isDue =
@@ -219,19 +210,34 @@ final class VersionCollector {
                 .containsAll(List.of(listed.hash(), candidate.hash()));
     }
 
-    private List<PublishedManifest<RegionalManifest>> fetchAdditions(
-            String region, Map<String, EventManifest> newestByEventId) {
-        Map<String, Integer> knownVersions = new HashMap<>();
-        newestByEventId.forEach((eventId, version) -> {
-            for (RegionReference reference : version.regions()) {
-                if (reference.region().equals(region)) {
-                    knownVersions.put(eventId, reference.version());
-                }
-            }
-        });
+    private Optional<EventManifest> findNewestManifest(String eventId) {
+        Optional<EventManifest> newest = Optional.ofNullable(
+                        Iterables.getLast(versions.chains().getVersions(eventId), null))
+                .map(entry -> EventVersions.parseEventManifest(entry).manifest());
+        if (newest.filter(manifest -> !manifest.missingRegions().isEmpty()).isPresent()) {
+            incompleteEventIds.add(eventId);
+        } else {
+            incompleteEventIds.remove(eventId);
+        }
+        return newest;
+    }
+
+    private int findListedVersion(String eventId, String region) {
+        return findNewestManifest(eventId).stream()
+                .flatMap(manifest -> manifest.regions().stream())
+                .filter(reference -> reference.region().equals(region))
+                .mapToInt(RegionReference::version)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private List<PublishedManifest<RegionalManifest>> fetchAdditions(String region) {
         RegionResultsClient client = regionClients.apply(region);
-        List<PublishedManifest<RegionalManifest>> additions = new ArrayList<>(client.listNewVersions(knownVersions));
-        newestByEventId.forEach((eventId, version) -> {
+        List<PublishedManifest<RegionalManifest>> additions = new ArrayList<>(feedsByRegion
+                .computeIfAbsent(region, _ -> new RegionVersionFeed())
+                .fetchNewVersions(client, eventId -> findListedVersion(eventId, region)));
+        incompleteEventIds.forEach(eventId -> {
+            EventManifest version = findNewestManifest(eventId).orElseThrow();
             var share = new Share(eventId, region);
             long nowMillis = getMonotonicMillis();
             if (version.missingRegions().contains(region)

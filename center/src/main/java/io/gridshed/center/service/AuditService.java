@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 /** Reads the audit log, and records actions whose state is kept elsewhere. */
 public final class AuditService {
     /** A search reads this many records at a time, so that it does not delay the log's writer. */
-    private static final int READ_BATCH_SIZE = 1000;
+    private static final int READ_BATCH_SIZE = 250;
 
     private final CenterReplica replica;
 
@@ -125,11 +125,9 @@ public final class AuditService {
     private static List<RecordWithSubjects> readBatch(
             CenterState state, long cursor, boolean isNewestFirst, Role role) {
         AuditLog log = state.getAuditLog();
-        int index = log.countRecordsUpTo(isNewestFirst ? cursor - 1 : cursor);
         List<AuditRecord> records = isNewestFirst
-                ? log.listRecords(Math.max(0, index - READ_BATCH_SIZE), Math.min(index, READ_BATCH_SIZE))
-                        .reversed()
-                : log.listRecords(index, READ_BATCH_SIZE);
+                ? log.streamEarlierRecords(cursor).limit(READ_BATCH_SIZE).toList()
+                : log.listRecords(cursor, READ_BATCH_SIZE);
         return records.stream()
                 .map(record -> new RecordWithSubjects(record, AuditSubjects.findSubjects(state, record, role)))
                 .toList();

@@ -35,11 +35,13 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Previews, creates, amends, cancels and reads events. */
 public final class EventService {
@@ -168,16 +170,24 @@ public final class EventService {
     /** Lists the events, newest first. */
     public Page<EventSummary> listEvents(PageRequest page, boolean isUnfinishedOnly) {
         long beforeNumber = page.getNumericCursor(Long.MAX_VALUE);
-        List<EventRecord> events =
-                replica.readCurrentState(state -> state.getEvents().listEvents());
-        if (isUnfinishedOnly) {
-            events = unfinishedEvents.filterEvents(events, replica.getEarliestEpochMillis());
-        }
+        Stream<EventRecord> events = isUnfinishedOnly
+                ? streamUnfinishedEvents().filter(event -> event.getEventNumber() < beforeNumber)
+                : replica
+                        .readCurrentState(state -> state.getEvents().listNewestEvents(beforeNumber, page.limit() + 1))
+                        .stream();
         return Page.collectPage(
-                events.reversed().stream().filter(event -> event.getEventNumber() < beforeNumber),
+                events,
                 page.limit(),
                 event -> Long.toString(event.getEventNumber()),
                 event -> EventViews.summarizeEvent(event, replica.getEarliestEpochMillis()));
+    }
+
+    private Stream<EventRecord> streamUnfinishedEvents() {
+        long nowMillis = replica.getEarliestEpochMillis();
+        List<EventRecord> candidates =
+                replica.readCurrentState(state -> unfinishedEvents.listCandidates(state.getEvents(), nowMillis));
+        return unfinishedEvents.filterEvents(candidates, replica.getEarliestEpochMillis()).stream()
+                .sorted(Comparator.comparingLong(EventRecord::getEventNumber).reversed());
     }
 
     /** Writes the devices that one round added and released, as CSV. */

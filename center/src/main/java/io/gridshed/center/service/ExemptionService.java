@@ -15,8 +15,6 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.server.http.BodyBudget;
 import io.gridshed.server.node.ConnectionBudget;
 import io.gridshed.server.registry.RegionViews;
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Adds and removes exemptions and operator opt-outs. */
@@ -80,10 +78,7 @@ public final class ExemptionService {
     /** Streams those whose number is above {@code afterNumber}, and reads none of the others. */
     static Stream<RestrictionRecord> streamRecordsInForce(CenterReplica replica, long afterNumber) {
         long nowMillis = replica.getEarliestEpochMillis();
-        List<RestrictionRecord> records =
-                replica.readCurrentState(state -> state.getRestrictions().listRestrictions());
-        return IntStream.range(Math.clamp(afterNumber, 0, records.size()), records.size())
-                .mapToObj(records::get)
+        return replica.readCurrentState(state -> state.getRestrictions().streamActiveRestrictions(afterNumber))
                 .filter(record -> isInForce(record, nowMillis));
     }
 

@@ -133,7 +133,7 @@ public final class RegionService {
     /** Returns the unfinished events that the cell has open or lacks. Its restore has cancelled the others. */
     private List<String> listResumingEvents(RegionLink link, RegionStatus status) {
         long nowMillis = replica.getEarliestEpochMillis();
-        return replica.readCurrentState(state -> state.getEvents().listEvents()).stream()
+        return replica.readCurrentState(state -> state.getEvents().listUnsealedEvents()).stream()
                 .filter(event -> !event.getIsCancelled()
                         && nowMillis < event.getEndMillis()
                         && event.containsShares(link.getRegion())

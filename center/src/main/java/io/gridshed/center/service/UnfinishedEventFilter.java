@@ -4,11 +4,16 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
@@ -33,10 +38,24 @@ final class UnfinishedEventFilter {
     private final Cache<Key, CompletableFuture<Boolean>> answers =
             CacheBuilder.newBuilder().maximumSize(MAX_ANSWER_COUNT).build();
 
+    /** The events whose finish every region has confirmed, and which therefore need not be loaded. */
+    private final Set<String> finishedEventIds = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MAX_ANSWER_COUNT)
+            .<String, Boolean>build()
+            .asMap());
+
     /** @param fetchIsFinished asks a region, the first argument, about an event, and does not block */
     UnfinishedEventFilter(TimedWaiter waiter, BiFunction<String, String, CompletableFuture<Boolean>> fetchIsFinished) {
         this.waiter = waiter;
         this.fetchIsFinished = fetchIsFinished;
+    }
+
+    /** Returns at least the events that {@link #filterEvents} would keep. It does not block. */
+    List<EventRecord> listCandidates(EventTable events, long nowMillis) {
+        return events.listEventIdsSince(nowMillis - ControlTiming.MAX_LEASE.toMillis()).stream()
+                .filter(eventId -> !finishedEventIds.contains(eventId))
+                .flatMap(eventId -> events.findEvent(eventId).stream())
+                .toList();
     }
 
     List<EventRecord> filterEvents(List<EventRecord> events, long nowMillis) {
@@ -50,10 +69,16 @@ final class UnfinishedEventFilter {
         }
         ListMultimap<String, CompletableFuture<Boolean>> calls = started.build();
         awaitAnswers(calls.values());
-        return events.stream()
-                .filter(event -> EventViews.isUnfinished(event, nowMillis)
-                        || !calls.get(event.getEventId()).stream().allMatch(UnfinishedEventFilter::isFinished))
-                .toList();
+        List<EventRecord> unfinished = new ArrayList<>();
+        for (EventRecord event : events) {
+            if (EventViews.isUnfinished(event, nowMillis)
+                    || !calls.get(event.getEventId()).stream().allMatch(UnfinishedEventFilter::isFinished)) {
+                unfinished.add(event);
+            } else if (calls.containsKey(event.getEventId())) {
+                finishedEventIds.add(event.getEventId());
+            }
+        }
+        return unfinished;
     }
 
     private CompletableFuture<Boolean> startCall(Key key) {

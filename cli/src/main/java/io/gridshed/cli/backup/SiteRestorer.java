@@ -37,6 +37,7 @@ import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.store.RecordStorage;
+import io.gridshed.server.task.TimedWaiter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -173,7 +174,7 @@ final class SiteRestorer {
 
     private void stageCenter(Set<String> restoredSites) throws IOException {
         progress.println("Restoring " + ClusterConfig.CENTER);
-        var center = new CenterStateMachine(new ResultVersionChains());
+        var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, createStorage());
         long lastIndex = loadLog(ClusterConfig.CENTER, LogKind.CENTER, center);
         for (String region : config.getRegionNames()) {
             if (!restoredSites.contains(region)) {

@@ -143,7 +143,7 @@ final class FeederResultsBenchmark {
         Stopwatch stopwatch = Stopwatch.createStarted();
         Duration startCpu = getCpuTime();
         await().forever().pollInterval(Duration.ofSeconds(1)).until(() -> {
-            int listedCount = chains.listNewestVersions("").size();
+            int listedCount = chains.streamNewestVersions("").toList().size();
             System.out.printf(
                     "%d s, %d s of CPU: the center lists %d of %d results%n",
                     stopwatch.elapsed().toSeconds(),
@@ -152,7 +152,7 @@ final class FeederResultsBenchmark {
                     eventCount);
             return listedCount == eventCount;
         });
-        ResultTotals totals = ResultTotals.sumTotals(chains.listNewestVersions("").stream()
+        ResultTotals totals = ResultTotals.sumTotals(chains.streamNewestVersions("")
                 .map(entry -> RegionResultsClient.parseManifest(entry.getRegionalManifests(0))
                         .manifest()
                         .totals())

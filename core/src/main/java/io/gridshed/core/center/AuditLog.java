@@ -3,13 +3,14 @@ package io.gridshed.core.center;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.Int64Value;
 import io.gridshed.core.center.proto.AuditRecord;
-import java.util.Collections;
-import java.util.HashSet;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,34 +19,32 @@ public final class AuditLog {
     /** In the detail of a region's action, separates the identifiers of its events or exemptions from its reason. */
     public static final String REASON_SEPARATOR = " reason=";
 
-    private record ActionKey(String site, String requestId, long timeMillis) {
-        static ActionKey fromRecord(AuditRecord.Builder record) {
-            return new ActionKey(record.getSite(), record.getRequestId(), record.getTimeMillis());
-        }
-    }
+    private static final RecordKey BACKUP_KEY = RecordKey.fromText(CenterRecovery.BACKUP_ACTION);
 
-    private final RecordList<AuditRecord> records;
-    private final Set<ActionKey> regionalActions = new HashSet<>();
-    private boolean hasRestore;
+    private final RecordTable<AuditRecord> records;
+    private final RecordTable<Int64Value> sequencesByAction;
+    private AuditRecord lastRecord = AuditRecord.getDefaultInstance();
 
-    AuditLog(PageStore store) {
-        records = new RecordList<>(store, AuditRecord.parser());
+    AuditLog(RecordStore store) {
+        records = new RecordTable<>(store, TableId.AUDIT_RECORDS, AuditRecord.parser());
+        sequencesByAction = new RecordTable<>(store, TableId.AUDIT_SEQUENCES, Int64Value.parser());
     }
 
     /** Returns 0 if the log is empty. */
     public long getLastSequence() {
-        return records.isEmpty() ? 0 : records.getLast().getSequence();
+        return lastRecord.getSequence();
     }
 
-    /** Returns the number of records whose sequence is at most {@code sequence}. */
-    public int countRecordsUpTo(long sequence) {
-        int index = Collections.binarySearch(Lists.transform(records, AuditRecord::getSequence), sequence);
-        return index >= 0 ? index + 1 : -index - 1;
+    /** Returns up to {@code maxCount} records, oldest first. */
+    public List<AuditRecord> listRecords(long afterSequence, int maxCount) {
+        return records.streamAscending(RecordKey.fromNumbers(afterSequence).getSuccessor(), RecordKey.MAX)
+                .limit(maxCount)
+                .toList();
     }
 
-    /** Returns up to {@code maxCount} records from {@code startIndex} on, oldest first. */
-    public List<AuditRecord> listRecords(int startIndex, int maxCount) {
-        return List.copyOf(records.subList(startIndex, (int) Math.min((long) startIndex + maxCount, records.size())));
+    /** Lazily streams the records, newest first. Any thread may read the stream. */
+    public Stream<AuditRecord> streamEarlierRecords(long beforeSequence) {
+        return records.streamDescending(RecordKey.MIN, RecordKey.fromNumbers(beforeSequence));
     }
 
     /**
@@ -70,34 +69,38 @@ public final class AuditLog {
 
     /** Returns whether a record has the region, request and time of {@code action}. */
     boolean containsAction(AuditRecord.Builder action) {
-        return regionalActions.contains(ActionKey.fromRecord(action));
+        return sequencesByAction.findRecord(createActionKey(action)).isPresent();
     }
 
     boolean containsRestore() {
-        return hasRestore;
-    }
-
-    /** See {@link RecordList#createSnapshot}. */
-    List<AuditRecord> createSnapshot() {
-        return records.createSnapshot();
+        return sequencesByAction.findRecord(BACKUP_KEY).isPresent();
     }
 
     /** Gives {@code record} the next sequence, unless it has a higher one. */
     void appendRecord(AuditRecord.Builder record) {
-        record.setSequence(Math.max(
-                record.getSequence(), records.isEmpty() ? 1 : records.getLast().getSequence() + 1));
-        String previousHash = records.isEmpty() ? "" : records.getLast().getHash();
-        records.appendRecord(
-                record.setHash(computeHash(previousHash, record.build())).build());
-        hasRestore |= record.getAction().equals(CenterRecovery.BACKUP_ACTION);
+        record.setSequence(Math.max(record.getSequence(), getLastSequence() + 1));
+        lastRecord = record.setHash(computeHash(lastRecord.getHash(), record.build()))
+                .build();
+        records.putRecord(RecordKey.fromNumbers(record.getSequence()), lastRecord);
+        if (record.getAction().equals(CenterRecovery.BACKUP_ACTION)) {
+            sequencesByAction.putRecord(BACKUP_KEY, Int64Value.of(record.getSequence()));
+        }
         if (!record.getSite().equals(CenterState.CENTER_SITE)) {
-            regionalActions.add(ActionKey.fromRecord(record));
+            sequencesByAction.putRecord(createActionKey(record), Int64Value.of(record.getSequence()));
         }
     }
 
+    void finishRestore() {
+        records.findLastRecord().ifPresent(record -> lastRecord = record);
+    }
+
+    /** Adds a record of a converted snapshot, and verifies its hash. */
     void restoreRecord(AuditRecord record) {
         appendRecord(record.toBuilder());
-        checkState(
-                records.getLast().equals(record), "The audit record with sequence=%s is corrupt", record.getSequence());
+        checkState(lastRecord.equals(record), "The audit record with sequence=%s is corrupt", record.getSequence());
+    }
+
+    private static RecordKey createActionKey(AuditRecord.Builder action) {
+        return RecordKey.fromNumbers(action.getTimeMillis()).appendText(action.getSite() + " " + action.getRequestId());
     }
 }

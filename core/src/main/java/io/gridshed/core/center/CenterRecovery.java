@@ -96,7 +96,7 @@ public final class CenterRecovery {
 
     private void skipResultVersions() {
         int minVersion = LostResults.computeMinVersion(inputs.nowMillis());
-        for (EventRecord event : center.getEvents().listEvents()) {
+        for (EventRecord event : center.getEvents().listEventsSince(0)) {
             center.getEvents()
                     .putEvent(event.toBuilder().setMinResultVersion(minVersion).build());
         }

@@ -26,6 +26,8 @@ import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.core.store.RecordStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -43,15 +45,17 @@ public final class CenterState {
     private static final byte[] NO_RESULT = {};
 
     private final ResultVersionChains resultVersions;
-    private final RecordMap<Decision> decisions;
+    private final DecisionTable decisions;
     private final AuditLog auditLog;
-    private final EventTable events = new EventTable();
-    private final OpenAdrTable openAdr = new OpenAdrTable(events);
+    private final RecordStore store;
+    private final EventTable events;
+    private final OpenAdrTable openAdr;
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
     private final PolicyTable policies = new PolicyTable(cells, outbox);
     private final RestrictionCoverage coverage;
+    private final RestrictionExpiry expiry;
     private final RegistryMessages messages;
 
     /** The time of the last entry whose proposer had checked its clock against a region. */
@@ -70,15 +74,20 @@ public final class CenterState {
     private final ProvisionalOwnership provisionalOwnership;
 
     public CenterState(ResultVersionChains resultVersions) {
-        this(resultVersions, PageStore.IN_MEMORY);
+        this(resultVersions, new MemoryRecordStore());
     }
 
-    /** @param store receives the decisions, audit records and restrictions */
-    public CenterState(ResultVersionChains resultVersions, PageStore store) {
+    /** @param store is empty, or has the records of the snapshot that is about to be restored */
+    public CenterState(ResultVersionChains resultVersions, RecordStore store) {
         this.resultVersions = resultVersions;
-        decisions = new RecordMap<>(store, Decision.parser(), Decision::getRequestId);
+        this.store = store;
+        resultVersions.attachStore(store);
+        events = new EventTable(store);
+        openAdr = new OpenAdrTable(events, resultVersions, store);
+        decisions = new DecisionTable(store);
         auditLog = new AuditLog(store);
         coverage = new RestrictionCoverage(directory, store);
+        expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
         restrictions = new RestrictionTable(directory, cells, outbox, events, coverage);
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
@@ -158,6 +167,11 @@ public final class CenterState {
         long nowMillis = entry.getTimeMillis();
         if (!entry.getIsTimeUnchecked()) {
             checkedTimeMillis = nowMillis;
+            expiry.reinstateRestrictions(nowMillis);
+            // A single request may be an emergency.
+            if (!entry.hasRequest()) {
+                expiry.expireRestrictions(nowMillis);
+            }
         }
         earliestMillis = entry.getIsTimeUnchecked() ? limitToCheckedTime(nowMillis) : nowMillis;
         switch (entry.getContentCase()) {
@@ -175,6 +189,7 @@ public final class CenterState {
                         .toByteArray();
             }
             case RESULT_VERSION -> {
+                openAdr.recordResultVersion(entry.getResultVersion().getEventId());
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
             }
             case REQUEST_BATCH ->
@@ -203,12 +218,15 @@ public final class CenterState {
                 .build();
         return Streams.concat(
                 wrapAll(List.of(header), SnapshotRecord.Builder::setHeader),
+                store.captureEntries()
+                        .map(entry ->
+                                SnapshotRecord.newBuilder().setStoreEntry(entry).build()),
                 directory.captureSnapshot(),
                 wrapAll(transfers.listRemovedDevices(), SnapshotRecord.Builder::setRemovedDevice),
                 wrapAll(formerRegions.listDepartedDevices(), SnapshotRecord.Builder::setDepartedDevices),
                 wrapAll(cells.listCells(), SnapshotRecord.Builder::setCell),
                 wrapAll(outbox.listItems(), SnapshotRecord.Builder::setOutboxItem),
-                wrapAll(restrictions.listRestrictions(), SnapshotRecord.Builder::setRestriction),
+                wrapAll(List.of(expiry.captureState()), SnapshotRecord.Builder::setActiveRestrictions),
                 wrapAll(policies.listPrograms(), SnapshotRecord.Builder::setProgram),
                 wrapAll(List.of(policies.getTopology()), SnapshotRecord.Builder::setTopology)
                         .filter(record -> record.getTopology().getVersion() > 0),
@@ -217,10 +235,8 @@ public final class CenterState {
                         FeederLimitStore.splitLimits(policies.getFeederLimits()),
                         SnapshotRecord.Builder::setFeederLimits),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
-                wrapAll(events.listEvents(), SnapshotRecord.Builder::setEvent),
+                wrapAll(events.listUnsealedEvents(), SnapshotRecord.Builder::setEvent),
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
-                wrapAll(decisions.createSnapshot(), SnapshotRecord.Builder::setDecision),
-                wrapAll(auditLog.createSnapshot(), SnapshotRecord.Builder::setAuditRecord),
                 wrapAll(List.of(resultVersions.captureSnapshot()), SnapshotRecord.Builder::setResultVersions));
     }
 
@@ -251,7 +267,15 @@ public final class CenterState {
             case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
             case DECISION -> decisions.putRecord(record.getDecision());
             case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
-            case RESULT_VERSIONS -> resultVersions.restoreSnapshot(record.getResultVersions());
+            case STORE_ENTRY -> store.restoreEntry(record.getStoreEntry());
+            case ACTIVE_RESTRICTIONS -> expiry.restoreState(record.getActiveRestrictions());
+            // The last record of every snapshot.
+            case RESULT_VERSIONS -> {
+                resultVersions.restoreSnapshot(record.getResultVersions());
+                auditLog.finishRestore();
+                coverage.finishRestore();
+                events.finishRestore();
+            }
             case CONTENT_NOT_SET -> throw new IllegalStateException("The snapshot record has no known content");
         }
     }
@@ -377,6 +401,7 @@ public final class CenterState {
                 region,
                 item -> item.getChange().hasFinishRebuild() || item.getChange().hasRestoreEvents());
         policies.sendAllPolicies(region);
+        expiry.reinstateRestrictions(nowMillis);
         resender.sendAllDevices(region, nowMillis);
         restrictions.sendAllRestrictions(region);
         events.recordLostCell(region);

@@ -48,8 +48,7 @@ public final class DecisionCopies {
             Optional<EventRecord> known = events.findEvent(decided.getEventId());
             if (decided.getRevision() > known.map(EventRecord::getRevision).orElse(0)) {
                 events.putEvent(decided.toBuilder()
-                        .setEventNumber(known.map(EventRecord::getEventNumber)
-                                .orElseGet(() -> events.listEvents().size() + 1L))
+                        .setEventNumber(known.map(EventRecord::getEventNumber).orElseGet(events::getNextEventNumber))
                         .build());
             }
         }

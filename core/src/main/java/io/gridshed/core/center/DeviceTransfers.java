@@ -44,7 +44,7 @@ final class DeviceTransfers {
     private final Outbox outbox;
     private final RestrictionCoverage coverage;
     private final FormerRegions formerRegions;
-    private final RecordMap<Decision> decisions;
+    private final DecisionTable decisions;
     private final Map<String, TransferRecord> removedDevices = new LinkedHashMap<>();
 
     DeviceTransfers(
@@ -53,7 +53,7 @@ final class DeviceTransfers {
             Outbox outbox,
             RestrictionCoverage coverage,
             FormerRegions formerRegions,
-            RecordMap<Decision> decisions) {
+            DecisionTable decisions) {
         this.directory = directory;
         this.cells = cells;
         this.outbox = outbox;

@@ -74,7 +74,7 @@ public final class EventReconciliation {
     /** Returns the newest revisions of the events that a restored cell may lack, or that a delayed amend could revive. */
     static List<RestoreEvents> listRestoredEvents(EventTable events, String region, long nowMillis) {
         List<RestoreEvents> singles = new ArrayList<>();
-        for (EventRecord event : events.listEvents()) {
+        for (EventRecord event : events.listEventsSince(nowMillis - EventTable.MAX_DURATION_MILLIS)) {
             Share share = event.getSharesMap().get(region);
             if (share != null && nowMillis < event.getEndMillis() + EventTable.MAX_DURATION_MILLIS) {
                 boolean isClosed = event.getIsCancelled()

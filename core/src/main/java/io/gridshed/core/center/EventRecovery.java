@@ -57,9 +57,8 @@ record EventRecovery(EventTable events) {
 
         EventRecord.Builder event = events.findEvent(eventId)
                 .map(EventRecord::toBuilder)
-                .orElseGet(() -> EventRecord.newBuilder()
-                        .setEventId(eventId)
-                        .setEventNumber(events.listEvents().size() + 1L));
+                .orElseGet(
+                        () -> EventRecord.newBuilder().setEventId(eventId).setEventNumber(events.getNextEventNumber()));
         EventSpec newest = EventSteps.getWholeSpec(Collections.max(
                                 copiesByRegion.values(), Comparator.comparingInt(EventRecovery::findContentRevision))
                         .getSpec())

@@ -1,7 +1,5 @@
 package io.gridshed.core.center;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
@@ -13,10 +11,11 @@ import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.store.RecordStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,28 +31,60 @@ public final class EventTable {
     /** Cancel-all includes an event this long past its hard end if a region, whose clock may differ, has not reported its finish. */
     private static final long CLOCK_ERROR_MARGIN_MILLIS = Duration.ofHours(1).toMillis();
 
-    private final LinkedHashMap<String, EventRecord> events = new LinkedHashMap<>();
+    private final EventRecords events;
     private final Set<String> undeliveredEventIds = new LinkedHashSet<>();
     private final Set<String> unfinishedEventIds = new LinkedHashSet<>();
 
     /** An event state that {@code region} has yet to confirm. */
     public record Delivery(String region, EventSpec spec) {}
 
-    EventTable() {}
-
-    public Optional<EventRecord> findEvent(String eventId) {
-        return Optional.ofNullable(events.get(eventId));
+    EventTable(RecordStore store) {
+        events = new EventRecords(store);
     }
 
-    /** Returns all events, oldest first. */
-    public List<EventRecord> listEvents() {
-        return List.copyOf(events.values());
+    public Optional<EventRecord> findEvent(String eventId) {
+        return events.findEvent(eventId);
+    }
+
+    /** Returns up to {@code maxCount} events whose numbers are below {@code beforeNumber}, newest first. */
+    public List<EventRecord> listNewestEvents(long beforeNumber, int maxCount) {
+        return events.listNewestEvents(beforeNumber, maxCount);
+    }
+
+    /** Returns the events that are undelivered or not {@linkplain #isFinal final}. Only these are in the heap. */
+    public List<EventRecord> listUnsealedEvents() {
+        return events.listUnsealedEvents();
+    }
+
+    /** Returns the unsealed events, and those whose end or hard end is at least {@code timeMillis}. */
+    public List<String> listEventIdsSince(long timeMillis) {
+        return events.listEventIdsSince(timeMillis);
+    }
+
+    /** Returns the events of {@link #listEventIdsSince}, oldest first. */
+    List<EventRecord> listEventsSince(long timeMillis) {
+        return listEventIdsSince(timeMillis).stream()
+                .map(this::getEvent)
+                .sorted(Comparator.comparingLong(EventRecord::getEventNumber))
+                .toList();
+    }
+
+    long getNextEventNumber() {
+        return events.getLastNumber() + 1;
+    }
+
+    void finishRestore() {
+        events.finishRestore();
+    }
+
+    private EventRecord getEvent(String eventId) {
+        return findEvent(eventId).orElseThrow();
     }
 
     public List<Delivery> listDeliveries() {
         List<Delivery> deliveries = new ArrayList<>();
         for (String eventId : undeliveredEventIds) {
-            EventRecord event = requireNonNull(events.get(eventId));
+            EventRecord event = getEvent(eventId);
             event.getSharesMap().forEach((region, share) -> {
                 if (isUndelivered(share)) {
                     deliveries.add(new Delivery(region, createSpec(event, share)));
@@ -135,8 +166,7 @@ public final class EventTable {
     public List<String> listUnfinishedEventIds(String region) {
         return unfinishedEventIds.stream()
                 .filter(eventId -> {
-                    Share share =
-                            requireNonNull(events.get(eventId)).getSharesMap().get(region);
+                    Share share = getEvent(eventId).getSharesMap().get(region);
                     return share != null && !share.getIsFinished() && !isUndelivered(share);
                 })
                 .toList();
@@ -189,7 +219,7 @@ public final class EventTable {
         EventRecord draft = request.getEvent().toBuilder()
                 .setQuotedCapacityWatts(capacities.values().stream().reduce(0.0, Double::sum))
                 .build();
-        if (events.containsKey(draft.getEventId())) {
+        if (findEvent(draft.getEventId()).isPresent()) {
             return Decisions.refuseAsConflict("event_id=" + draft.getEventId() + " already exists");
         }
         Optional<String> timeError = findTimeError(draft, nowMillis);
@@ -213,7 +243,7 @@ public final class EventTable {
         EventRecord.Builder event = draft.toBuilder()
                 .setRevision(1)
                 .setRevisedMillis(earliestMillis)
-                .setEventNumber(events.size() + 1L);
+                .setEventNumber(getNextEventNumber());
         RegionShares.splitTarget(draft.getTargetWatts(), capacities)
                 .forEach((region, watts) -> event.putShares(
                         region,
@@ -226,7 +256,7 @@ public final class EventTable {
 
     /** @param earliestMillis a time that has passed, even if {@code nowMillis} is from a clock that is ahead */
     Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis) {
-        EventRecord current = events.get(request.getEventId());
+        EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
         }
@@ -254,7 +284,7 @@ public final class EventTable {
     /** @param earliestMillis a lower bound of the present time, which decides what is over */
     Decision cancelEvents(CancelEvents request, long nowMillis, long earliestMillis) {
         List<EventRecord> selected = request.getEventId().isEmpty()
-                ? events.values().stream()
+                ? listUnsealedEvents().stream()
                         .filter(event -> mayStillCurtail(event, earliestMillis))
                         .toList()
                 : findEvent(request.getEventId()).stream().toList();
@@ -278,7 +308,7 @@ public final class EventTable {
     }
 
     void rebalanceShares(RebalanceShares request) {
-        EventRecord current = events.get(request.getEventId());
+        EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null || current.getRevision() != request.getBaseRevision() || current.getIsCancelled()) {
             return;
         }
@@ -294,7 +324,7 @@ public final class EventTable {
     }
 
     void recordDelivery(EventDelivered delivery, long nowMillis) {
-        EventRecord event = events.get(delivery.getEventId());
+        EventRecord event = findEvent(delivery.getEventId()).orElse(null);
         if (event == null) {
             return;
         }
@@ -332,7 +362,7 @@ public final class EventTable {
                         .setAppliedRevision(Math.max(share.getAppliedRevision(), delivery.getAppliedRevision()))
                         .setIsCancelledLocally(share.getIsCancelledLocally() || delivery.getIsCancelledLocally())
                         .build());
-        putEvent(RefusedAmends.revertRefusedAmends(requireNonNull(events.get(delivery.getEventId()))));
+        putEvent(RefusedAmends.revertRefusedAmends(getEvent(delivery.getEventId())));
     }
 
     /** @param hardEndMillis the end of the ramp. A later cancel can only bring it forward. */
@@ -348,7 +378,7 @@ public final class EventTable {
 
     /** Records the region's share of each event that has not ended as cancelled. */
     void closeShares(String region, long nowMillis) {
-        for (EventRecord event : listEvents()) {
+        for (EventRecord event : listEventsSince(nowMillis)) {
             if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
                 recordLocalCancel(event.getEventId(), region, nowMillis);
             }
@@ -366,7 +396,7 @@ public final class EventTable {
 
     /** Records the revisions that the lost cell of {@code region} may have applied. Those of a closed share are known. */
     void recordLostCell(String region) {
-        for (EventRecord event : listEvents()) {
+        for (EventRecord event : listUnsealedEvents()) {
             updateShare(
                     event.getEventId(),
                     region,
@@ -380,7 +410,7 @@ public final class EventTable {
 
     /** Delivers the unfinished events again, to a rebuilt cell that has lost them. */
     void resetDeliveries(String region, long nowMillis) {
-        for (EventRecord event : listEvents()) {
+        for (EventRecord event : listEventsSince(nowMillis)) {
             if (!event.getIsCancelled() && nowMillis < event.getEndMillis()) {
                 updateShare(
                         event.getEventId(),
@@ -396,7 +426,7 @@ public final class EventTable {
     }
 
     EventRecord putEvent(EventRecord event) {
-        events.put(event.getEventId(), event);
+
         if (event.getSharesMap().values().stream().anyMatch(EventTable::isUndelivered)) {
             undeliveredEventIds.add(event.getEventId());
         } else {
@@ -407,6 +437,7 @@ public final class EventTable {
         } else {
             unfinishedEventIds.add(event.getEventId());
         }
+        events.putEvent(event, isFinal(event) && !undeliveredEventIds.contains(event.getEventId()));
         return event;
     }
 
@@ -449,7 +480,7 @@ public final class EventTable {
     }
 
     private void updateShare(String eventId, String region, UnaryOperator<Share> update) {
-        EventRecord event = events.get(eventId);
+        EventRecord event = findEvent(eventId).orElse(null);
         if (event != null && event.containsShares(region)) {
             putEvent(event.toBuilder()
                     .putShares(region, update.apply(event.getSharesOrThrow(region)))

@@ -9,7 +9,7 @@ import java.util.Optional;
  * Keeps a node that was paused during an import from committing it after another node has, which would undo the changes
  * in between. Complete attempts are stored as decisions, under keys with spaces, which no idempotency key has.
  */
-record ImportAttempts(RecordMap<Decision> decisions, Enrollment enrollment) {
+record ImportAttempts(DecisionTable decisions, Enrollment enrollment) {
     /** Returns a decision with a request_id if a complete attempt supersedes that of {@code batch}. */
     Decision applyBatch(DeviceBatch batch) {
         if (batch.hasCompletion()

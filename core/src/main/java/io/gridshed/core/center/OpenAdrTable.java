@@ -11,6 +11,8 @@ import io.gridshed.core.center.proto.OpenAdrChange;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.store.RecordStore;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,23 +20,46 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The OpenADR programs, events and reports. An event changes in the same entry as the dispatch events behind it. */
+/**
+ * The OpenADR programs, events and reports. An event changes in the same entry as the dispatch events behind it. An old event is
+ * <i>sealed</i>: only the record store has it, until a change or a result version brings it back into the heap.
+ */
 public final class OpenAdrTable {
     static final long MAX_TOTAL_REPORT_LENGTH = 64 << 20;
+    /** This many events stay unsealed in any case, so that no poll overlaps both the change of an event and its seal. */
+    static final int MIN_UNSEALED_EVENT_COUNT = 200;
 
     private final Map<String, OpenAdrObject> objects = new LinkedHashMap<>();
     private final EventTable events;
 
-    /** What the present request has changed. */
-    OpenAdrTable(EventTable events) {
+    private final ResultVersionChains resultVersions;
+    private final OpenAdrEventStore storedEvents;
+
+    OpenAdrTable(EventTable events, ResultVersionChains resultVersions, RecordStore store) {
+        this.resultVersions = resultVersions;
+        storedEvents = new OpenAdrEventStore(store);
         this.events = events;
     }
 
     public Optional<OpenAdrObject> findObject(OpenAdrObject.Type type, String id) {
-        return Optional.ofNullable(objects.get(id)).filter(object -> object.getType() == type);
+        return findAnyObject(id).filter(object -> object.getType() == type);
     }
 
-    /** Returns the objects of {@code type}, tombstones included, oldest first. */
+    /** Returns the newest event with this identifier at an outside server. */
+    public Optional<OpenAdrObject> findPolledEvent(String serverName, String remoteId) {
+        return storedEvents.findNewestByOrigin(serverName, remoteId);
+    }
+
+    public boolean isSealed(OpenAdrObject event) {
+        return !objects.containsKey(event.getId());
+    }
+
+    /** Lazily streams all events, tombstones included, oldest first. Any thread may read the stream. */
+    public Stream<OpenAdrObject> streamEvents() {
+        return storedEvents.streamObjects();
+    }
+
+    /** Returns the unsealed objects of {@code type}, tombstones included. Programs and reports are oldest first. */
     public List<OpenAdrObject> listObjects(OpenAdrObject.Type type) {
         return streamObjects(type).toList();
     }
@@ -48,6 +73,7 @@ public final class OpenAdrTable {
             return decision;
         }
         putObject(change.getObject());
+        sealEvents();
         Decision.Builder result = decision.toBuilder();
         for (String eventId : change.getCancelledEventIdsList()) {
             events.findEvent(eventId)
@@ -129,6 +155,9 @@ public final class OpenAdrTable {
     }
 
     void putObject(OpenAdrObject object) {
+        if (object.getType() == OpenAdrObject.Type.TYPE_EVENT) {
+            storedEvents.putObject(object);
+        }
         if (object.getIsDeleted() && object.getType() != OpenAdrObject.Type.TYPE_EVENT) {
             objects.remove(object.getId());
         } else {
@@ -136,8 +165,43 @@ public final class OpenAdrTable {
         }
     }
 
+    /** Unseals the OpenADR event of {@code eventId}, so that the report of a new result version is sent. */
+    void recordResultVersion(String eventId) {
+        storedEvents.findByEventId(eventId).ifPresent(object -> {
+            objects.putIfAbsent(object.getId(), object);
+            sealEvents();
+        });
+    }
+
+    private void sealEvents() {
+        List<OpenAdrObject> unsealed = listObjects(OpenAdrObject.Type.TYPE_EVENT);
+        unsealed.stream()
+                .limit(Math.max(0, unsealed.size() - MIN_UNSEALED_EVENT_COUNT))
+                .filter(this::isSealable)
+                .forEach(object -> objects.remove(object.getId()));
+    }
+
+    private boolean isSealable(OpenAdrObject object) {
+        List<String> eventIds = object.getLink().getEventIdsList();
+        return eventIds.stream()
+                        .flatMap(eventId -> events.findEvent(eventId).stream())
+                        .allMatch(EventTable::isFinal)
+                && (!object.hasOrigin()
+                        || object.getOrigin().getSentReportNamesCount()
+                                >= eventIds.stream()
+                                        .mapToInt(eventId -> resultVersions
+                                                .getVersions(eventId)
+                                                .size())
+                                        .sum());
+    }
+
+    private Optional<OpenAdrObject> findAnyObject(String id) {
+        return Optional.ofNullable(objects.get(id)).or(() -> storedEvents.findById(id));
+    }
+
     private Optional<String> findConflict(OpenAdrObject object) {
-        long changeCount = objects.getOrDefault(object.getId(), OpenAdrObject.getDefaultInstance())
+        long changeCount = findAnyObject(object.getId())
+                .orElse(OpenAdrObject.getDefaultInstance())
                 .getChangeCount();
         if (object.getChangeCount() != changeCount + 1) {
             return Optional.of("Another request changed id=" + object.getId() + " at the same time");
@@ -152,7 +216,7 @@ public final class OpenAdrTable {
 
     private Optional<String> findProgramConflict(OpenAdrObject program) {
         if (program.getIsDeleted()) {
-            return streamObjects(OpenAdrObject.Type.TYPE_EVENT)
+            return streamEvents()
                     .filter(event ->
                             !event.getIsDeleted() && event.getParentId().equals(program.getId()))
                     .findFirst()

@@ -1,96 +1,221 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
 import io.gridshed.core.center.proto.RestrictionRecord;
 import io.gridshed.core.device.IdLists;
-import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.store.RecordKey;
+import io.gridshed.core.store.RecordStore;
+import io.gridshed.core.store.RecordTable;
+import io.gridshed.core.store.TableId;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Stores the restrictions, and answers which devices each covers: those that it names, those in its homes, and its retained
- * devices, which it once covered through a home.
+ * devices, which it once covered through a home. The heap indexes only the <i>active</i> ones: neither removed nor expired.
  */
 final class RestrictionCoverage {
-    private final DeviceDirectory directory;
-    private final RecordMap<RestrictionRecord> records;
+    /** A larger active record stays in the heap: they are few, and each lookup would parse the whole record. */
+    private static final int MAX_UNCACHED_BYTES = 4096;
 
-    /** The named and retained devices of each restriction that is neither removed nor single, if it has any. */
+    private static final long END_UNIT_MILLIS = 60_000;
+
+    private final DeviceDirectory directory;
+    private final RecordTable<RestrictionRecord> records;
+    private final RecordTable<Int64Value> numbersById;
+    private final RecordTable<StringValue> removedIds;
+    private final RoaringBitmap activeNumbers = new RoaringBitmap();
+    private final Map<Integer, RestrictionRecord> largeRecords = new HashMap<>();
+
+    /** The named and retained devices of each restriction that is active and not single, if it has any. */
     private final Map<String, RoaringBitmap> devicesById = new TreeMap<>();
 
     private final SetMultimap<String, String> idsByHome = LinkedHashMultimap.create();
     private final SetMultimap<String, String> idsByUnenrolledDevice = LinkedHashMultimap.create();
 
-    /** The ordinals of the <i>single</i> restrictions: those that name one known device, and have never changed. */
-    private final RoaringBitmap singleOrdinals = new RoaringBitmap();
-    /** By device, the head of a linked list of its single restrictions. A link is an ordinal plus 1, and 0 ends the list. */
-    private final IntColumn firstLinks = new IntColumn();
+    /** Pairs of device index and number, of the <i>single</i> restrictions: those that name one known device, and retain none. */
+    private final LongSortedSet singles = new LongRBTreeSet();
+    /** Pairs of end, rounded up to {@link #END_UNIT_MILLIS}, and number. */
+    private final LongSortedSet ends = new LongRBTreeSet();
 
-    private final IntColumn nextLinks = new IntColumn();
+    private final Map<String, RoaringBitmap> numbersByEvent = new TreeMap<>();
+    private int lastNumber;
 
-    RestrictionCoverage(DeviceDirectory directory, PageStore store) {
-        records = new RecordMap<>(
-                store,
-                RestrictionRecord.parser(),
-                record -> record.getRestriction().getRestrictionId());
+    RestrictionCoverage(DeviceDirectory directory, RecordStore store) {
+        records = new RecordTable<>(store, TableId.RESTRICTIONS, RestrictionRecord.parser());
+        numbersById = new RecordTable<>(store, TableId.RESTRICTION_NUMBERS, Int64Value.parser());
+        removedIds = new RecordTable<>(store, TableId.REMOVED_RESTRICTIONS, StringValue.parser());
         this.directory = directory;
     }
 
     Optional<RestrictionRecord> findRecord(String restrictionId) {
-        return records.findRecord(restrictionId);
+        return numbersById
+                .findRecord(RecordKey.fromText(restrictionId))
+                .map(number -> getRecord(Math.toIntExact(number.getValue())));
     }
 
     List<RestrictionRecord> listRecords() {
-        return records.createSnapshot();
+        return Lists.transform(ContiguousSet.closedOpen(1, lastNumber + 1).asList(), this::loadRecord);
+    }
+
+    Stream<RestrictionRecord> streamActiveRecords(long afterNumber) {
+        return activeNumbers.selectRange(Math.clamp(afterNumber, 0, lastNumber) + 1L, lastNumber + 1L).stream()
+                .mapToObj(this::loadRecord);
+    }
+
+    Stream<String> streamRemovedIds() {
+        return removedIds.streamAscending(RecordKey.MIN, RecordKey.MAX).map(StringValue::getValue);
+    }
+
+    /** The result must not be modified. */
+    RoaringBitmap getActiveNumbers() {
+        return activeNumbers;
+    }
+
+    /** Returns active restrictions whose end is at most {@code untilMillis}, earliest first. */
+    int[] listEndedNumbers(long untilMillis, int maxCount) {
+        return Streams.stream(ends.headSet(packPair(encodeEnd(untilMillis), 0)).iterator())
+                .limit(maxCount)
+                .mapToInt(Long::intValue)
+                .toArray();
+    }
+
+    /** Returns the events that have active opt-outs. */
+    List<String> listEventIds() {
+        return List.copyOf(numbersByEvent.keySet());
+    }
+
+    /** Returns the numbers of the event's active opt-outs, which must not be modified. */
+    RoaringBitmap getEventOptOuts(String eventId) {
+        return numbersByEvent.getOrDefault(eventId, new RoaringBitmap());
     }
 
     /** Stores {@code record} under the next restriction number. */
     void addRecord(RestrictionRecord.Builder record) {
-        putRecord(record.setRestrictionNumber(records.getKeyCount() + 1L).build());
+        putRecord(record.setRestrictionNumber(lastNumber + 1L).build());
     }
 
     void putRecord(RestrictionRecord record) {
+        String restrictionId = record.getRestriction().getRestrictionId();
+        int number = Math.toIntExact(record.getRestrictionNumber());
+        if (number > lastNumber) {
+            lastNumber = number;
+            numbersById.putRecord(RecordKey.fromText(restrictionId), Int64Value.of(number));
+        } else if (activeNumbers.contains(number)) {
+            deactivateRecord(number);
+        }
+        records.putRecord(RecordKey.fromNumbers(number), record);
+        if (record.getIsRemoved()) {
+            removedIds.putRecord(RecordKey.fromNumbers(number), StringValue.of(restrictionId));
+        } else {
+            indexRecord(number, record);
+        }
+    }
+
+    /** Does nothing for a restriction that is active or removed. */
+    void activateRecord(int number) {
+        RestrictionRecord record = getRecord(number);
+        if (!activeNumbers.contains(number) && !record.getIsRemoved()) {
+            indexRecord(number, record);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    RestrictionRecord deactivateRecord(int number) {
+        RestrictionRecord record = getRecord(number);
         Restriction restriction = record.getRestriction();
         String restrictionId = restriction.getRestrictionId();
-        RestrictionRecord previous = findRecord(restrictionId).orElse(null);
-        int ordinal = records.putRecord(record);
-        if (previous != null) {
-            singleOrdinals.remove(ordinal);
-            devicesById.remove(restrictionId);
-            previous.getRestriction().getHomeIdsList().forEach(homeId -> idsByHome.remove(homeId, restrictionId));
-            previous.getRestriction()
-                    .getDeviceIdsList()
-                    .forEach(deviceId -> idsByUnenrolledDevice.remove(deviceId, restrictionId));
+        activeNumbers.remove(number);
+        largeRecords.remove(number);
+        ends.remove(packPair(encodeEnd(restriction.getEndMillis()), number));
+        numbersByEvent.computeIfPresent(restriction.getEventId(), (_, numbers) -> {
+            numbers.remove(number);
+            return numbers.isEmpty() ? null : numbers;
+        });
+        restriction.getHomeIdsList().forEach(homeId -> idsByHome.remove(homeId, restrictionId));
+        restriction.getDeviceIdsList().forEach(deviceId -> idsByUnenrolledDevice.remove(deviceId, restrictionId));
+        if (devicesById.remove(restrictionId) == null) {
+            directory
+                    .findDevices(restriction.getDeviceIdsList())
+                    .forEach((int index) -> singles.remove(packPair(index, number)));
         }
-        if (record.getIsRemoved()) {
-            return;
+        return record;
+    }
+
+    void finishRestore() {
+        records.findLastRecord().ifPresent(record -> lastNumber = Math.toIntExact(record.getRestrictionNumber()));
+    }
+
+    private void indexRecord(int number, RestrictionRecord record) {
+        Restriction restriction = record.getRestriction();
+        String restrictionId = restriction.getRestrictionId();
+        activeNumbers.add(number);
+        if (record.getSerializedSize() > MAX_UNCACHED_BYTES) {
+            largeRecords.put(number, record);
+        }
+        if (restriction.getEndMillis() != 0) {
+            ends.add(packPair(encodeEnd(restriction.getEndMillis()), number));
+        }
+        if (!restriction.getEventId().isEmpty()) {
+            numbersByEvent
+                    .computeIfAbsent(restriction.getEventId(), _ -> new RoaringBitmap())
+                    .add(number);
         }
         restriction.getHomeIdsList().forEach(homeId -> idsByHome.put(homeId, restrictionId));
         directory
                 .listUnknownIds(restriction.getDeviceIdsList())
                 .forEach(deviceId -> idsByUnenrolledDevice.put(deviceId, restrictionId));
-        RoaringBitmap devices = directory.findDevices(restriction.getDeviceIdsList());
-        devices.or(Bitmaps.decodeBitmap(record.getRetainedDevices()));
-        if (previous == null
-                && devices.getCardinality() == 1
+        RoaringBitmap devices = findListedDevices(record);
+        if (devices.getCardinality() == 1
                 && restriction.getDeviceIdsCount() == 1
                 && record.getRetainedDevices().isEmpty()) {
-            singleOrdinals.add(ordinal);
-            nextLinks.setValue(ordinal, firstLinks.getValue(devices.first()));
-            firstLinks.setValue(devices.first(), ordinal + 1);
+            singles.add(packPair(devices.first(), number));
         } else if (!devices.isEmpty()) {
             devicesById.put(restrictionId, devices);
         }
+    }
+
+    /** Returns the named and the retained devices. */
+    private RoaringBitmap findListedDevices(RestrictionRecord record) {
+        return RoaringBitmap.or(
+                directory.findDevices(record.getRestriction().getDeviceIdsList()),
+                Bitmaps.decodeBitmap(record.getRetainedDevices()));
+    }
+
+    private RestrictionRecord getRecord(int number) {
+        return Objects.requireNonNullElseGet(largeRecords.get(number), () -> loadRecord(number));
+    }
+
+    private RestrictionRecord loadRecord(int number) {
+        return records.getRecord(RecordKey.fromNumbers(number));
+    }
+
+    private static int encodeEnd(long endMillis) {
+        return Math.clamp(Math.ceilDiv(endMillis, END_UNIT_MILLIS), 0, Integer.MAX_VALUE);
+    }
+
+    private static long packPair(int first, int number) {
+        return (long) first << Integer.SIZE | number;
     }
 
     /** Covers a device that has just entered the directory with the restrictions that named it before. */
@@ -106,16 +231,12 @@ final class RestrictionCoverage {
 
     /** Returns a new bitmap, which is empty for a removed restriction. */
     RoaringBitmap findCoveredDevices(String restrictionId) {
-        Restriction restriction = findRecord(restrictionId)
-                .filter(record -> !record.getIsRemoved())
-                .orElse(RestrictionRecord.getDefaultInstance())
-                .getRestriction();
-        RoaringBitmap devices = directory.findHomeDevices(restriction.getHomeIdsList());
-        devices.or(
-                singleOrdinals.contains(records.findOrdinal(restrictionId))
-                        ? directory.findDevices(restriction.getDeviceIdsList())
-                        : devicesById.getOrDefault(restrictionId, new RoaringBitmap()));
-        return devices;
+        RestrictionRecord record = findRecord(restrictionId)
+                .filter(found -> !found.getIsRemoved())
+                .orElse(RestrictionRecord.getDefaultInstance());
+        return RoaringBitmap.or(
+                directory.findHomeDevices(record.getRestriction().getHomeIdsList()),
+                Objects.requireNonNullElseGet(devicesById.get(restrictionId), () -> findListedDevices(record)));
     }
 
     /** Returns, by directory index, the identifiers of the restrictions that cover each of {@code devices}. */
@@ -136,12 +257,9 @@ final class RestrictionCoverage {
     }
 
     private List<String> listSingleRestrictionIds(int deviceIndex) {
-        return IntStream.iterate(
-                        firstLinks.getValue(deviceIndex) - 1,
-                        ordinal -> ordinal >= 0,
-                        ordinal -> nextLinks.getValue(ordinal) - 1)
-                .filter(singleOrdinals::contains)
-                .mapToObj(ordinal -> records.getRecord(ordinal).getRestriction().getRestrictionId())
+        return Streams.stream(singles.subSet(packPair(deviceIndex, 0), packPair(deviceIndex + 1, 0))
+                        .iterator())
+                .map(pair -> getRecord(pair.intValue()).getRestriction().getRestrictionId())
                 .toList();
     }
 

@@ -1,6 +1,7 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterators;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RestrictionRecord;
@@ -12,11 +13,13 @@ import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.RemoveRestrictions;
 import io.gridshed.core.region.proto.Restriction;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -24,6 +27,9 @@ import org.roaringbitmap.RoaringBitmap;
  * device, it does so until it is removed or ends.
  */
 public final class RestrictionTable {
+    /** So many identifiers fit in one message. */
+    private static final int MAX_REMOVAL_COUNT = 10_000;
+
     private final DeviceDirectory directory;
     private final CellTable cells;
     private final Outbox outbox;
@@ -47,9 +53,14 @@ public final class RestrictionTable {
         return coverage.findRecord(restrictionId);
     }
 
-    /** Returns all restrictions, removed ones included, by number. The list is lazy, and one other thread may read it. */
+    /** Returns all restrictions, removed ones included, by number. The list is lazy, and any thread may read it. */
     public List<RestrictionRecord> listRestrictions() {
         return coverage.listRecords();
+    }
+
+    /** Lazily streams the restrictions above {@code afterNumber} that had not been removed or {@linkplain RestrictionExpiry expired}. Any thread may read it. */
+    public Stream<RestrictionRecord> streamActiveRestrictions(long afterNumber) {
+        return coverage.streamActiveRecords(afterNumber);
     }
 
     /** Returns the regions that hold, or held last, a device that the restriction covers. */
@@ -188,13 +199,10 @@ public final class RestrictionTable {
                 .flatMap(outbox::streamAdoptedRecords)
                 .map(DeviceRecord::getDeviceId)
                 .toList());
-        RemoveRestrictions.Builder removals = RemoveRestrictions.newBuilder();
-        for (RestrictionRecord record : listRestrictions()) {
+        for (Iterator<RestrictionRecord> records = streamActiveRestrictions(0).iterator(); records.hasNext(); ) {
+            RestrictionRecord record = records.next();
             String restrictionId = record.getRestriction().getRestrictionId();
-            if (record.getIsRemoved()) {
-                removals.addRestrictionIds(restrictionId);
-                continue;
-            }
+
             RoaringBitmap devices = coverage.findCoveredDevices(restrictionId);
             sendRestriction(record.getRestriction(), devices, region, "");
             if (RoaringBitmap.intersects(devices, inTransit)) {
@@ -209,9 +217,13 @@ public final class RestrictionTable {
                 sendNarrowing(record.getNarrowing(), devices, region);
             }
         }
-        if (removals.getRestrictionIdsCount() > 0) {
-            outbox.addChange(region, "", RegistryChange.newBuilder().setRemoveRestrictions(removals));
-        }
+        Iterators.partition(coverage.streamRemovedIds().iterator(), MAX_REMOVAL_COUNT)
+                .forEachRemaining(ids -> outbox.addChange(
+                        region,
+                        "",
+                        RegistryChange.newBuilder()
+                                .setRemoveRestrictions(
+                                        RemoveRestrictions.newBuilder().addAllRestrictionIds(ids))));
     }
 
     private Optional<Decision> checkRestriction(Restriction restriction, long nowMillis) {

@@ -2,19 +2,25 @@ package io.gridshed.core.results;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.ImmutableList;
 import io.gridshed.core.results.proto.EventVersionEntry;
 import io.gridshed.core.results.proto.EventVersionSnapshot;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
+import io.gridshed.core.store.MemoryRecordStore;
+import io.gridshed.core.store.RecordStore;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The part of the center's state machine that holds every event's chain of result versions. Thread-safe. */
 public final class ResultVersionChains {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
 
-    private final NavigableMap<String, ImmutableList<EventVersionEntry>> versionsByEventId = new TreeMap<>();
+    private volatile VersionTable<EventVersionEntry> table =
+            new VersionTable<>(new MemoryRecordStore(), EventVersionEntry.parser());
+
+    /** Replaces the chains by those in {@code store}. */
+    public void attachStore(RecordStore store) {
+        table = new VersionTable<>(store, EventVersionEntry.parser());
+    }
 
     /** Appends {@code version} to its chain, unless its previous hash is not the newest. */
     public synchronized ResultEntryOutcome applyEntry(EventVersionEntry version) {
@@ -32,21 +38,21 @@ public final class ResultVersionChains {
     }
 
     /** Returns the versions of an event, oldest first. */
-    public synchronized List<EventVersionEntry> getVersions(String eventId) {
-        return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
+    public List<EventVersionEntry> getVersions(String eventId) {
+        VersionTable<EventVersionEntry> current = table;
+        return current.listSequences(eventId).stream().map(current::getVersion).toList();
     }
 
-    /** Returns the newest version of each event whose identifier sorts after {@code afterEventId}, in that order. */
-    public synchronized List<EventVersionEntry> listNewestVersions(String afterEventId) {
-        return versionsByEventId.tailMap(afterEventId, false).values().stream()
-                .map(List::getLast)
-                .toList();
+    /** See {@link VersionTable#streamNewestVersions}. */
+    public Stream<EventVersionEntry> streamNewestVersions(String afterEventId) {
+        return table.streamNewestVersions(afterEventId);
     }
 
-    public synchronized EventVersionSnapshot captureSnapshot() {
-        var snapshot = EventVersionSnapshot.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION);
-        versionsByEventId.values().forEach(snapshot::addAllVersions);
-        return snapshot.build();
+    /** Returns no version, since the record store has them. Only a converted snapshot lists versions. */
+    public EventVersionSnapshot captureSnapshot() {
+        return EventVersionSnapshot.newBuilder()
+                .setFormatVersion(SNAPSHOT_FORMAT_VERSION)
+                .build();
     }
 
     public synchronized void restoreSnapshot(EventVersionSnapshot snapshot) {
@@ -54,16 +60,11 @@ public final class ResultVersionChains {
                 snapshot.getFormatVersion() == SNAPSHOT_FORMAT_VERSION,
                 "The result snapshot has the unsupported format_version=%s",
                 snapshot.getFormatVersion());
-        versionsByEventId.clear();
+
         snapshot.getVersionsList().forEach(this::addVersion);
     }
 
     private void addVersion(EventVersionEntry version) {
-        versionsByEventId.put(
-                version.getEventId(),
-                ImmutableList.<EventVersionEntry>builder()
-                        .addAll(getVersions(version.getEventId()))
-                        .add(version)
-                        .build());
+        table.addVersion(version.getEventId(), table.getLastSequence() + 1, version);
     }
 }

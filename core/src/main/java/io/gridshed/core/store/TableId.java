@@ -55,9 +55,9 @@ public enum TableId {
     RESULT_VERSIONS(42),
     /** Event identifier: {@code VersionChain}. Also in a region's result state. */
     RESULT_CHAINS(43),
-    /** Object number: {@code OpenAdrObject} of an event that is over. */
+    /** Object number: {@code OpenAdrObject} of an event. */
     OPENADR_EVENTS(44),
-    /** Object identifier: object number. */
+    /** Object identifier, event identifier or origin: object number. No key: the last number. */
     OPENADR_EVENT_NUMBERS(45),
     /** As {@link #RESULT_VERSIONS}: {@code VersionReference}. */
     RESULT_REFERENCES(46),

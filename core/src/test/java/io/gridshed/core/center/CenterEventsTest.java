@@ -24,6 +24,7 @@ import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.results.ResultVersionChains;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +65,8 @@ class CenterEventsTest {
 
         assertThat(refusal.getRefusedRegionsList()).containsExactly("west");
         assertThat(replay).isEqualTo(refusal).matches(Decision::hasRefusal);
-        assertThat(center.state.getEvents().listEvents()).isEmpty();
+        assertThat(center.state.getEvents().listNewestEvents(Long.MAX_VALUE, Integer.MAX_VALUE))
+                .isEmpty();
         assertThat(center.state.getAuditLog().listRecords(0, 10))
                 .singleElement()
                 .matches(record -> record.getRefusal().contains("west"));
@@ -269,20 +271,18 @@ class CenterEventsTest {
     }
 
     @Test
-    void detectsAChangedAuditRecordInASnapshot() {
-        submitCreation(createEvent(100));
-        var restored = new CenterState(new ResultVersionChains());
-        SnapshotRecord.Builder changed =
-                center
-                        .state
-                        .captureSnapshot()
-                        .filter(SnapshotRecord::hasAuditRecord)
-                        .findFirst()
-                        .orElseThrow()
-                        .toBuilder();
-        changed.getAuditRecordBuilder().setPrincipal("another");
+    void detectsAChangedAuditRecordInAConvertedSnapshot() {
+        center.submitRequest(
+                OperatorRequest.newBuilder().setAction("export_keys").setPrincipal("alice"));
+        AuditRecord record = center.state.getAuditLog().listRecords(0, 1).getFirst();
+        Consumer<AuditRecord> restoreRecord = stored -> new CenterState(new ResultVersionChains())
+                .restoreRecord(
+                        SnapshotRecord.newBuilder().setAuditRecord(stored).build());
 
-        assertThatThrownBy(() -> restored.restoreRecord(changed.build())).hasMessageContaining("sequence=1 is corrupt");
+        restoreRecord.accept(record);
+        assertThatThrownBy(() -> restoreRecord.accept(
+                        record.toBuilder().setPrincipal("mallory").build()))
+                .hasMessageContaining("is corrupt");
     }
 
     @Test

@@ -36,7 +36,9 @@ class OpenAdrTableTest {
 
         assertThat(center.submitRequest(next).hasRefusal()).isTrue();
         assertThat(getObject().getLink().getIsCancelledByOperator()).isTrue();
-        assertThat(center.state.getEvents().listEvents()).hasSize(1).allMatch(event -> event.getIsCancelled());
+        assertThat(center.state.getEvents().listNewestEvents(Long.MAX_VALUE, Integer.MAX_VALUE))
+                .hasSize(1)
+                .allMatch(event -> event.getIsCancelled());
     }
 
     private OpenAdrObject getObject() {

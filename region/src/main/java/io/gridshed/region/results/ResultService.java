@@ -1,7 +1,9 @@
 package io.gridshed.region.results;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.results.proto.SignedDocument;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.region.control.ControlPlane;
@@ -9,12 +11,13 @@ import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.CompressedJson;
-import io.gridshed.server.results.proto.KnownVersions;
 import io.gridshed.server.results.proto.ListVersionsRequest;
 import io.gridshed.server.results.proto.ManifestList;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
+import io.gridshed.server.results.proto.VersionChanges;
+import io.gridshed.server.results.proto.VersionChangesRequest;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.rpc.RpcResponses;
 import io.grpc.Status;
@@ -27,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** The gRPC service for a region's result versions. */
 final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceImplBase {
     private static final Logger LOG = LoggerFactory.getLogger(ResultService.class);
+
+    /** The caller next asks for the manifests of this many events. */
+    private static final int MAX_CHANGE_COUNT = 500;
 
     private final ControlPlane control;
     private final ReplicatedLog log;
@@ -62,14 +68,26 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     }
 
     @Override
-    public void listNewVersions(KnownVersions known, StreamObserver<ManifestList> response) {
+    public void listNewVersions(VersionChangesRequest request, StreamObserver<VersionChanges> response) {
         answerCall(response, () -> {
             log.readBarrier().join();
-            return listManifests(reader.store().listNewestVersions().stream()
-                    .filter(version -> version.getManifest().version()
-                            > known.getVersionsByEventIdOrDefault(
-                                    version.getManifest().eventId(), 0))
-                    .toList());
+            VersionChanges.Builder changes = VersionChanges.newBuilder()
+                    .setLogGapEndMillis(control.getState().getLogGaps().stream()
+                            .mapToLong(LogGap::getEndMillis)
+                            .reduce(0, (_, last) -> last))
+                    .setLastAttemptId(request.getAfterAttemptId());
+            request.getKnownVersionsMap().forEach((eventId, knownVersion) -> {
+                PublishedVersion newest = Iterables.getLast(reader.store().getVersions(eventId), null);
+                if (newest != null && newest.getManifest().version() > knownVersion) {
+                    changes.addManifests(newest.published().signed().toProto());
+                }
+            });
+            reader.store()
+                    .streamReferences(request.getAfterAttemptId())
+                    .limit(MAX_CHANGE_COUNT)
+                    .forEachOrdered(reference -> changes.addChangedEventIds(reference.getEventId())
+                            .setLastAttemptId(reference.getSequence()));
+            return changes.build();
         });
     }
 

@@ -166,13 +166,6 @@ public final class ResultStore implements ResultState, RetentionPins, AutoClosea
                 .findFirst();
     }
 
-    List<PublishedVersion> listNewestVersions() {
-        return tables.versions
-                .streamNewestVersions("")
-                .map(stored -> getVersion(stored.getPublication().getAttemptId()))
-                .toList();
-    }
-
     @Override
     public ResultEntryOutcome applyEntry(long index, RegionResultEntry entry) {
         try {

@@ -169,6 +169,26 @@ final class SnapshotStore implements StateMachineStorage {
         // A replica that applies entries has no use for an interrupted transfer.
         receiver.discardFiles();
         deleteOlderSnapshots();
+        scrubOneFile();
+    }
+
+    /** Verifies one of the files that a start does not, so that corruption is found while other replicas are intact. */
+    private void scrubOneFile() throws IOException {
+        Published snapshot = Objects.requireNonNull(latest);
+        List<SnapshotManifest.File> files = snapshot.manifest().getFilesList().stream()
+                .filter(SnapshotStore::hasBlockChecksums)
+                .toList();
+        if (!files.isEmpty()) {
+            int hash = Hashing.murmur3_32_fixed()
+                    .hashLong(snapshot.manifest().getIndex())
+                    .asInt();
+            snapshot.verifyFile(files.get(Math.floorMod(hash, files.size())));
+        }
+    }
+
+    /** RocksDB verifies each block that it reads. Its files grow with age, so a start must not read them. */
+    private static boolean hasBlockChecksums(SnapshotManifest.File file) {
+        return file.getPath().endsWith(".sst") || file.getPath().endsWith(".blob");
     }
 
     /** Verifies the newest snapshot, if there is one, and restores it. Returns its last entry. */
@@ -177,7 +197,11 @@ final class SnapshotStore implements StateMachineStorage {
         if (snapshot == null) {
             return TermIndex.INITIAL_VALUE;
         }
-        verifyFiles(snapshot.manifest().getFilesList(), snapshot.directory().resolve(DATA_DIRECTORY));
+        for (SnapshotManifest.File file : snapshot.manifest().getFilesList()) {
+            if (!hasBlockChecksums(file) || Files.size(snapshot.resolveFile(file)) != file.getSizeBytes()) {
+                snapshot.verifyFile(file);
+            }
+        }
         stateMachine.restoreSnapshot(
                 Files.createDirectories(snapshot.directory().resolve(DATA_DIRECTORY)));
         deleteOlderSnapshots();

@@ -10,13 +10,14 @@ import io.gridshed.core.results.proto.SignedDocument;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.proto.CompressedJson;
-import io.gridshed.server.results.proto.KnownVersions;
 import io.gridshed.server.results.proto.ListVersionsRequest;
 import io.gridshed.server.results.proto.ManifestList;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc.RegionResultsServiceBlockingStub;
+import io.gridshed.server.results.proto.VersionChanges;
+import io.gridshed.server.results.proto.VersionChangesRequest;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.gridshed.server.rpc.SiteCaller;
 import io.gridshed.server.task.Signal;
@@ -24,7 +25,6 @@ import io.gridshed.server.task.TimedWaiter;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -83,12 +83,8 @@ public final class RegionResultsClient {
         return parseManifests(callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listVersions(request)));
     }
 
-    /** Returns the newest version of each event for which it is newer than in {@code knownVersions}. */
-    public List<PublishedManifest<RegionalManifest>> listNewVersions(Map<String, Integer> knownVersions) {
-        var request = KnownVersions.newBuilder()
-                .putAllVersionsByEventId(knownVersions)
-                .build();
-        return parseManifests(callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listNewVersions(request)));
+    public VersionChanges listNewVersions(VersionChangesRequest request) {
+        return callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listNewVersions(request));
     }
 
     ByteString readPageJson(ReadPageRequest request) {

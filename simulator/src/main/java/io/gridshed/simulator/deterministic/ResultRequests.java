@@ -105,9 +105,10 @@ final class ResultRequests extends RequestSource {
     }
 
     private List<String> listAllEventIds() {
-        return cluster.readCenterState(state -> state.getEvents().listEvents().stream()
-                .map(EventRecord::getEventId)
-                .toList());
+        return cluster.readCenterState(
+                state -> state.getEvents().listNewestEvents(Long.MAX_VALUE, Integer.MAX_VALUE).reversed().stream()
+                        .map(EventRecord::getEventId)
+                        .toList());
     }
 
     private void fetchEventVersions(String method, String eventId) {

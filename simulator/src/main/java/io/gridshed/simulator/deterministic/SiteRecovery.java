@@ -17,6 +17,7 @@ import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.store.RecordStorage;
+import io.gridshed.server.task.TimedWaiter;
 import io.gridshed.simulator.deterministic.SimulatedOperator.Description;
 import io.gridshed.simulator.deterministic.log.LogGroup;
 import io.gridshed.simulator.deterministic.log.SimulatedArchive;
@@ -128,7 +129,7 @@ final class SiteRecovery extends RequestSource {
             operator.retryLater("restore of the center", () -> restoreCenter(cells));
             return;
         }
-        var center = new CenterStateMachine(new ResultVersionChains());
+        var center = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, createStorage());
         LogRestorer archive = replayArchive(CENTER, LogKind.CENTER, center);
         center.recoverFromCells(
                 new CenterRecovery.Inputs(cells, lostSites, context.getNow().toEpochMilli(), /* isBackup= */ false));
