@@ -82,6 +82,8 @@ public interface DeviceRegistry {
 
     String getHomeId(int deviceIndex);
 
+    RandomizationUnits getUnits();
+
     /** See {@link HomeCounts#countHomes}. */
     int countHomes(RoaringBitmap devices);
 

@@ -55,8 +55,13 @@ public final class DeviceTable {
             Arrays.stream(DeviceField.values()).map(_ -> new IntColumn()).toArray(IntColumn[]::new);
     private final Map<Integer, Ownership> ownerships = new ConcurrentHashMap<>();
     private final OwnershipTable ownershipTable = new OwnershipTable();
-    private final Map<DeviceField, LabelIndex> labelIndexes =
-            new EnumMap<>(Map.of(DeviceField.SUBSTATION, new LabelIndex(), DeviceField.FEEDER, new LabelIndex()));
+    private final Map<DeviceField, LabelIndex> labelIndexes = new EnumMap<>(Map.of(
+            DeviceField.SUBSTATION,
+            new LabelIndex(),
+            DeviceField.FEEDER,
+            new LabelIndex(),
+            DeviceField.VENDOR_GROUP,
+            new LabelIndex()));
     private final HomeIndex homeIndex = new HomeIndex();
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final SpellingIndex deviceSpellings = new SpellingIndex(deviceIds);
@@ -148,15 +153,18 @@ public final class DeviceTable {
             return RoaringBitmap.bitmapOf(
                     homeIndex.findDevices(values).stream().filter(this::isOwned).toArray());
         }
-        LabelIndex labelIndex = labelIndexes.get(field);
-        if (labelIndex != null && !values.contains(0)) {
-            return RoaringBitmap.bitmapOf(labelIndex.findDevices(values).stream()
-                    .filter(this::isOwned)
-                    .toArray());
+        if (labelIndexes.containsKey(field) && !values.contains(0)) {
+            return findOwnedLabelledDevices(field, values);
         }
         return values.isEmpty()
                 ? new RoaringBitmap()
                 : findOwnedDevices(deviceIndex -> values.contains(getValue(field, deviceIndex)));
+    }
+
+    RoaringBitmap findOwnedLabelledDevices(DeviceField field, RoaringBitmap values) {
+        return RoaringBitmap.bitmapOf(requireNonNull(labelIndexes.get(field)).findDevices(values).stream()
+                .filter(this::isOwned)
+                .toArray());
     }
 
     private boolean isOwned(int deviceIndex) {
@@ -166,6 +174,18 @@ public final class DeviceTable {
     /** Returns, without a scan, the devices whose substation or feeder is one of {@code names}, owned or not. */
     public RoaringBitmap findLabelledDevices(DeviceField field, Iterable<String> names) {
         return requireNonNull(labelIndexes.get(field)).findDevices(findNameValues(field, names));
+    }
+
+    /** Returns a new bitmap of the {@code devices} that have a value in an indexed field. */
+    RoaringBitmap filterLabelledDevices(DeviceField field, RoaringBitmap devices) {
+        return requireNonNull(labelIndexes.get(field)).filterLabelledDevices(devices);
+    }
+
+    /** Returns the first owned device whose value in an indexed field is that of {@code deviceIndex}, or else that device. */
+    int findFirstDevice(DeviceField field, int deviceIndex) {
+        return requireNonNull(labelIndexes.get(field))
+                .findFirstDevice(getValue(field, deviceIndex), this::isOwned)
+                .orElse(deviceIndex);
     }
 
     /** Returns the devices of {@code homeIds}, owned or not. */

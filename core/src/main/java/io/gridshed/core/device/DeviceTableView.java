@@ -115,6 +115,11 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
+    public RandomizationUnits getUnits() {
+        return new RandomizationUnits(table.get());
+    }
+
+    @Override
     public String getHomeId(int deviceIndex) {
         return table.get().getName(DeviceField.HOME, deviceIndex);
     }

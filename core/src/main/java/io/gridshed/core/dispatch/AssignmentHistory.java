@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import com.google.common.collect.Iterables;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
@@ -18,7 +19,12 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
      * @param reporting the devices with a recent report
      * @param overdue the assigned devices whose command is lost, so that releasing them changes no load
      */
-    DevicePools findPools(Availability availability, RoaringBitmap reporting, RoaringBitmap overdue, long nowMillis) {
+    DevicePools findPools(
+            Availability availability,
+            RandomizationUnits units,
+            RoaringBitmap reporting,
+            RoaringBitmap overdue,
+            long nowMillis) {
         RoaringBitmap available = RoaringBitmap.and(reporting, availability.eligible());
 
         RoaringBitmap releasable = RoaringBitmap.and(reporting, event.assignedDevices());
@@ -26,8 +32,10 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
         var resting = new RoaringBitmap();
         long reductionLogIndex = findLastReductionLogIndex();
 
-        RoaringBitmap rotating =
-                Bitmaps.filterBitmap(releasable, deviceIndex -> index.isRotationDue(deviceIndex, nowMillis));
+        RoaringBitmap rotating = units.expandToUnits(Bitmaps.filterBitmap(
+                units.keepRepresentatives(releasable), deviceIndex -> index.isRotationDue(deviceIndex, nowMillis)));
+        rotating.or(RoaringBitmap.andNot(event.assignedDevices(), units.keepWholeUnits(event.assignedDevices())));
+        rotating.and(event.assignedDevices());
         releasable.andNot(rotating);
         for (AssignmentChange change : event.changes()) {
             long curtailedMillis = nowMillis - getEffectiveMillis(change);
@@ -51,6 +59,7 @@ record AssignmentHistory(RegionEvent event, EventIndex index, DispatchSettings s
                                 nowMillis + settings.minimumOnTime().toMillis()));
         return new DevicePools(
                 index.getStrata(),
+                units,
                 availability,
                 RoaringBitmap.andNot(available, used),
                 RoaringBitmap.andNot(reusable, resting),

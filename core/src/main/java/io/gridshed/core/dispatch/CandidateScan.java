@@ -49,7 +49,8 @@ record CandidateScan(
         RoaringBitmap eligible = useCounts.findPositive();
         eligible.or(state.filterEligibleDevices(spec, RoaringBitmap.andNot(inScope, eligible), selectionMillis));
         Presence presence = state.getCandidateTable().presence();
-        RoaringBitmap candidates = presence.filterMeasurable(eligible);
+        RoaringBitmap candidates = state.getRegistry().getUnits().roundToUnits(presence.filterMeasurable(eligible));
+        candidates.and(eligible);
         IntSummaryStatistics unreportedWatts = RoaringBitmap.andNot(eligible, presence.reportingDevices()).stream()
                 .map(state.getRegistry()::getRatedWatts)
                 .summaryStatistics();

@@ -45,7 +45,8 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
     static CandidateSurvey takeSurvey(RegionState state, CandidateScan scan, long holdoutKey, ClassSize minimum) {
         EventDesign design = new Histogram(state.getRegistry(), scan).createDesign(minimum);
         Strata strata = Strata.fromDesign(design);
-        Holdout holdout = HoldoutDraw.drawHoldout(strata, scan.useCounts().findPositive(), holdoutKey);
+        Holdout holdout = HoldoutDraw.drawHoldout(
+                strata, state.getRegistry().getUnits(), scan.useCounts().findPositive(), holdoutKey);
         return new CandidateSurvey(
                 design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(), strata, holdout, scan);
     }

@@ -1,9 +1,12 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.SupplyCurve.Allocation;
 import io.gridshed.core.dispatch.SupplyCurve.StratumSupply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -14,11 +17,13 @@ import org.roaringbitmap.RoaringBitmap;
  * @param reusable available, released by this event and allowed to start again
  * @param paused would be reusable, but are within their minimum off time
  * @param releasable assigned, reachable and past their minimum on time
- * @param rotating assigned, and to be released now because of their program's duration limit
+ * @param rotating assigned, and to be released now because of their program's duration limit, or because their unit is
+ *     no longer whole
  * @param selected ever selected by this event
  */
 record DevicePools(
         Strata strata,
+        RandomizationUnits units,
         Availability availability,
         RoaringBitmap unused,
         RoaringBitmap reusable,
@@ -27,9 +32,9 @@ record DevicePools(
         RoaringBitmap rotating,
         RoaringBitmap selected) {
     /** Returns the pools of an event that has selected no device. */
-    static DevicePools createInitialPools(Strata strata, Availability availability) {
+    static DevicePools createInitialPools(Strata strata, RandomizationUnits units, Availability availability) {
         var none = new RoaringBitmap();
-        return new DevicePools(strata, availability, availability.eligible(), none, none, none, none, none);
+        return new DevicePools(strata, units, availability, availability.eligible(), none, none, none, none, none);
     }
 
     /** @param responses parallel to the strata */
@@ -50,6 +55,13 @@ record DevicePools(
                     strata.isRecentlyUsed(i)));
         }
         return new SupplyCurve(supplies, availability.isProvisional());
+    }
+
+    /** Returns the mean number of devices per unit of each stratum, rounded. */
+    int[] computeUnitSizes() {
+        return IntStream.range(0, strata.getStratumCount())
+                .map(i -> (int) Math.round(units.computeMeanSize(strata.getMembers(i))))
+                .toArray();
     }
 
     int countRotating(int stratumIndex) {
@@ -79,8 +91,17 @@ record DevicePools(
         return RoaringBitmap.or(rotating, takeDevices(index, releasable, counts));
     }
 
-    /** Returns the first {@code counts[i]} devices of {@code pool} in the order of each stratum {@code i}. */
+    /** Returns the first units of {@code pool} in the order of each stratum {@code i}, with about {@code counts[i]} devices. */
     private RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
-        return index.getOrder().takeFirstOfEach(i -> RoaringBitmap.and(strata.getMembers(i), pool), counts);
+        RoaringBitmap representatives = units.keepRepresentatives(units.keepWholeUnits(pool));
+        var unitCounts = new int[counts.length];
+        Arrays.setAll(
+                unitCounts,
+                i -> counts[i] == 0
+                        ? 0
+                        : (int) Math.round(
+                                counts[i] / units.computeMeanSize(RoaringBitmap.and(strata.getMembers(i), pool))));
+        return units.expandToUnits(index.getOrder()
+                .takeFirstOfEach(i -> RoaringBitmap.and(strata.getMembers(i), representatives), unitCounts));
     }
 }

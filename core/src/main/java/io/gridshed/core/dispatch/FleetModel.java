@@ -23,7 +23,7 @@ final class FleetModel {
     private static final double MAXIMUM_GAIN_ERROR = 0.15;
 
     // These are indexed by device type.
-    private final double[] lateRatios = new double[DeviceType.ALL.size()];
+    private final LateRatio[] lateRatios = new LateRatio[DeviceType.ALL.size()];
     private final List<TypeModel> typeModels = new ArrayList<>();
     private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
 
@@ -51,9 +51,10 @@ final class FleetModel {
             lateRatios[type.ordinal()] = states.stream()
                     .flatMap(state -> state.getLateRatiosList().stream())
                     .filter(ratio -> ratio.getDeviceType().equals(type.name()))
-                    .mapToDouble(LateRatio::getRatio)
+                    .map(LateResponse::createSuccessor)
                     .findFirst()
-                    .orElse(1);
+                    .orElseGet(() ->
+                            LateRatio.newBuilder().setDeviceType(type.name()).build());
             settlingCurves.add(states.stream()
                     .flatMap(state -> state.getSettlingList().stream())
                     .filter(settling -> settling.getDeviceType().equals(type.name()))
@@ -70,8 +71,8 @@ final class FleetModel {
         return typeModels.get(type.ordinal());
     }
 
-    /** Returns the newest precise {@link LateCalibration#ratio}, or 1. */
-    double getLateRatio(DeviceType type) {
+    /** Returns the {@link LateResponse} with which an event starts. */
+    LateRatio getLateRatio(DeviceType type) {
         return lateRatios[type.ordinal()];
     }
 

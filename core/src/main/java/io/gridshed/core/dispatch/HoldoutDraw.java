@@ -2,10 +2,12 @@ package io.gridshed.core.dispatch;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.KeyedOrder;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
+import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -24,10 +26,13 @@ final class HoldoutDraw {
     /** The variance of a stratum cannot be estimated from fewer controls. */
     private static final int EMERGENCY_STRATUM_COUNT = 2;
 
+    /** A few large groups would meet {@link #MINIMUM_COUNT}, and still be a sample of only that few. */
+    private static final int MINIMUM_UNIT_COUNT = 10;
+
     private HoldoutDraw() {}
 
     /** Draws the holdout of each stratum from its members that are not {@code used}. */
-    static Holdout drawHoldout(Strata strata, RoaringBitmap used, long key) {
+    static Holdout drawHoldout(Strata strata, RandomizationUnits units, RoaringBitmap used, long key) {
         Multiset<DeviceType> typeCounts = EnumMultiset.create(DeviceType.class);
         for (int i = 0; i < strata.getStratumCount(); i++) {
             typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
@@ -37,11 +42,20 @@ final class HoldoutDraw {
         var emergencyDevices = new ArrayList<RoaringBitmap>();
         for (int i = 0; i < strata.getStratumCount(); i++) {
             int memberCount = strata.getMembers(i).getCardinality();
-            RoaringBitmap drawn =
-                    order.takeFirst(RoaringBitmap.andNot(strata.getMembers(i), used), getMinimumCount(memberCount));
-            minimumDevices.add(drawn);
+            RoaringBitmap representatives = units.keepRepresentatives(strata.getMembers(i));
+            int unitCount = representatives.getCardinality();
+            IntUnaryOperator countUnits =
+                    deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
+            RoaringBitmap drawn = order.takeFirst(
+                    RoaringBitmap.andNot(representatives, used),
+                    Math.min(
+                            unitCount / 2,
+                            Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))));
+            int emergencyCount =
+                    countUnits.applyAsInt(getEmergencyCount(memberCount, typeCounts.count(strata.getDeviceType(i))));
+            minimumDevices.add(units.expandToUnits(drawn));
             emergencyDevices.add(
-                    order.takeFirst(drawn, getEmergencyCount(memberCount, typeCounts.count(strata.getDeviceType(i)))));
+                    units.expandToUnits(order.takeFirst(drawn, Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount))));
         }
         return new Holdout(RoaringBitmap.or(minimumDevices.iterator()), RoaringBitmap.or(emergencyDevices.iterator()));
     }
@@ -55,6 +69,6 @@ final class HoldoutDraw {
     private static int getEmergencyCount(int memberCount, int typeCount) {
         long typeHoldoutCount = Math.min(Math.max(Math.round(EMERGENCY_FRACTION * typeCount), EMERGENCY_COUNT), (long)
                 (MAXIMUM_EMERGENCY_FRACTION * typeCount));
-        return (int) Math.max(EMERGENCY_STRATUM_COUNT, Math.ceilDiv(typeHoldoutCount * memberCount, typeCount));
+        return (int) Math.ceilDiv(typeHoldoutCount * memberCount, typeCount);
     }
 }

@@ -220,7 +220,7 @@ final class OverlapIndex {
         return new Contribution(event, new RoaringBitmap(), Holdout.NONE);
     }
 
-    private static Holdout findHoldout(RegionEvent event) {
+    private Holdout findHoldout(RegionEvent event) {
         if (!event.isRunning()) {
             return Holdout.NONE;
         }
@@ -228,6 +228,10 @@ final class OverlapIndex {
         // An event that was running at an upgrade from format version 1 has no stored holdout.
         return design.hasHoldout()
                 ? Holdout.fromDesign(design)
-                : HoldoutDraw.drawHoldout(Strata.fromDesign(design), event.selectedDevices(), design.getOrderKey());
+                : HoldoutDraw.drawHoldout(
+                        Strata.fromDesign(design),
+                        state.getRegistry().getUnits(),
+                        event.selectedDevices(),
+                        design.getOrderKey());
     }
 }

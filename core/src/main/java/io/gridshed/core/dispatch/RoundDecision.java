@@ -18,6 +18,7 @@ final class RoundDecision {
     private final SupplyCurve supply;
     private final List<StratumResponse> responses;
 
+    private final int[] unitSizes;
     private final int[] releasableCounts;
     private final int[] releaseCounts;
     private SupplyCurve.Allocation additions;
@@ -27,6 +28,7 @@ final class RoundDecision {
         this.supply = supply;
         this.responses = responses;
 
+        unitSizes = pools.computeUnitSizes();
         releasableCounts = new int[responses.size()];
         Arrays.setAll(releasableCounts, pools::countReleasable);
         releaseCounts = new int[responses.size()];
@@ -39,7 +41,7 @@ final class RoundDecision {
      * @return whether {@code headroomWatts} reduced the addition
      */
     boolean addWatts(double watts, CommandedLoad load, double headroomWatts) {
-        SupplyCurve.Allocation requested = supply.allocateWatts(watts);
+        SupplyCurve.Allocation requested = supply.allocateUnits(watts, unitSizes);
         double requestedWatts = supply.getWatts(requested);
         if (load.getAddedWatts(requested) <= headroomWatts) {
             additions = requested;
@@ -48,14 +50,14 @@ final class RoundDecision {
             double highWatts = requestedWatts;
             for (int i = 0; i < BISECTION_COUNT; i++) {
                 double middleWatts = (lowWatts + highWatts) / 2;
-                if (load.getAddedWatts(supply.allocateWatts(middleWatts)) < headroomWatts) {
+                if (load.getAddedWatts(supply.allocateUnits(middleWatts, unitSizes)) < headroomWatts) {
                     lowWatts = middleWatts;
                 } else {
                     highWatts = middleWatts;
                 }
             }
             // Rounding up lets a target below the load of one device select that device.
-            additions = supply.allocateWatts(highWatts);
+            additions = supply.allocateUnits(highWatts, unitSizes);
         }
         return supply.getWatts(additions) < requestedWatts;
     }
@@ -85,9 +87,12 @@ final class RoundDecision {
         }
     }
 
+    /** Rounds {@code deviceCount} down to whole units. */
     void releaseDevices(int stratumIndex, int deviceCount) {
-        releaseCounts[stratumIndex] =
-                Math.min(releasableCounts[stratumIndex], releaseCounts[stratumIndex] + deviceCount);
+        int totalCount = releaseCounts[stratumIndex] + deviceCount;
+        releaseCounts[stratumIndex] = totalCount >= releasableCounts[stratumIndex]
+                ? releasableCounts[stratumIndex]
+                : totalCount / unitSizes[stratumIndex] * unitSizes[stratumIndex];
     }
 
     /** Returns the change of shed that the decision is expected to cause. */

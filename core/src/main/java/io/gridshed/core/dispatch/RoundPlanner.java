@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.format.Bitmaps;
@@ -77,7 +78,8 @@ public final class RoundPlanner {
             long nowMillis,
             Function<EventPlanner, CapacityQuote.Builder> createQuote) {
         FleetModel model = getModel(nowMillis);
-        DevicePools pools = DevicePools.createInitialPools(survey.strata(), availability.toFinal());
+        DevicePools pools = DevicePools.createInitialPools(
+                survey.strata(), state.getRegistry().getUnits(), availability.toFinal());
         SupplyCurve supply = pools.createSupplyCurve(
                 StratumResponse.createPriors(survey.design(), survey.strata(), model::getInitialRatio));
         long leadMillis = RoundSchedule.computeLeadMillis(survey.strata(), model, settings);
@@ -239,7 +241,8 @@ public final class RoundPlanner {
         DeviceSelector.Selection selection = selector.prepareFirstSelection(spec, nowMillis, orderKey)
                 .withoutDevices(deferrals.findReservedDevices(event, nowMillis));
         EventIndex index = selection.index();
-        DevicePools pools = DevicePools.createInitialPools(index.getStrata(), selection.availability());
+        DevicePools pools = DevicePools.createInitialPools(
+                index.getStrata(), state.getRegistry().getUnits(), selection.availability());
         FleetModel model = getModel(nowMillis);
         List<StratumResponse> priors =
                 StratumResponse.createPriors(index.getDesign(), index.getStrata(), model::getInitialRatio);
@@ -280,10 +283,15 @@ public final class RoundPlanner {
         var settling = new SettlingModel(
                 index, samples, event.controllerState(), getModel(nowMillis)::getInitialRatio, elapsedHours, settings);
         List<StratumResponse> responses = settling.getResponses();
-        RoaringBitmap overdue = RoaringBitmap.or(
-                samples.stream().map(sample -> sample.overdueDevices).iterator());
+        RandomizationUnits units = state.getRegistry().getUnits();
+        RoaringBitmap overdue = units.roundToUnits(RoaringBitmap.or(
+                samples.stream().map(sample -> sample.overdueDevices).iterator()));
         DevicePools pools = history.findPools(
-                selection.availability(), state.getCandidateTable().presence().reportingDevices(), overdue, nowMillis);
+                selection.availability(),
+                units,
+                units.roundToUnits(state.getCandidateTable().presence().reportingDevices()),
+                overdue,
+                nowMillis);
         SupplyCurve supply = pools.createSupplyCurve(responses);
         double overdueWatts = sumWatts(overdue, index.getStrata(), responses, StratumResponse::additionWatts);
         double departedWatts =

@@ -4,6 +4,7 @@ import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.SupplyPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
 
 /** The order in which strata are drawn on, as a function from the shed that is needed to the devices that supply it. */
@@ -91,17 +92,49 @@ public final class SupplyCurve {
 
     /** Returns the smallest allocation that supplies {@code watts}, or the largest if none does. */
     Allocation allocateWatts(double watts) {
+        return findAllocation(watts, this::allocateAt);
+    }
+
+    /**
+     * Allocates multiples of {@code unitSizes}. Strata of larger units are rounded down, and single devices supply the
+     * remainder. Only what they lack takes further units.
+     */
+    Allocation allocateUnits(double watts, int[] unitSizes) {
+        Allocation exact = allocateWatts(watts);
+        if (IntStream.of(unitSizes).allMatch(size -> size == 1)) {
+            return exact;
+        }
+        Allocation corrected =
+                findAllocation(watts, position -> roundUnitsDown(allocateAt(position), exact, unitSizes));
+        return getWatts(corrected) >= watts
+                ? corrected
+                : findAllocation(
+                        watts, position -> roundUnitsDown(allocateAt(position), allocateAt(position), unitSizes));
+    }
+
+    /** Replaces the counts of {@code allocation} in the strata of larger units with those of {@code source}. */
+    private static Allocation roundUnitsDown(Allocation allocation, Allocation source, int[] unitSizes) {
+        for (int i = 0; i < unitSizes.length; i++) {
+            if (unitSizes[i] > 1) {
+                allocation.unusedCounts()[i] = source.unusedCounts()[i] / unitSizes[i] * unitSizes[i];
+                allocation.reusedCounts()[i] = source.reusedCounts()[i] / unitSizes[i] * unitSizes[i];
+            }
+        }
+        return allocation;
+    }
+
+    private Allocation findAllocation(double watts, DoubleFunction<Allocation> allocateAt) {
         double low = 0;
         double high = tierCount;
         for (int i = 0; i < BISECTION_COUNT; i++) {
             double middle = (low + high) / 2;
-            if (getWatts(allocateAt(middle)) < watts) {
+            if (getWatts(allocateAt.apply(middle)) < watts) {
                 low = middle;
             } else {
                 high = middle;
             }
         }
-        return allocateAt(high);
+        return allocateAt.apply(high);
     }
 
     /** Samples the curve, from no device to all that are dispatchable. */

@@ -43,7 +43,7 @@ final class Eligibility {
                 eventId, ownEvent.map(TrackedEvent::getResumeMillis).orElse(0L)));
     }
 
-    /** Returns the eligible devices among {@code candidates}, which may hold indexes that are not in use. */
+    /** Returns the units among {@code candidates} whose devices are all eligible. An index need not be in use. */
     RoaringBitmap filterDevices(RoaringBitmap candidates) {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
         unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
@@ -51,7 +51,7 @@ final class Eligibility {
         var rests = new RestRule(data, spec, timeMillis, unrestricted);
         // Most devices pass, and adding a device to a bitmap costs more than checking it.
         unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isEligible(deviceIndex, rests)));
-        return unrestricted;
+        return data.registry.getUnits().keepWholeUnits(unrestricted);
     }
 
     /** Returns whether a device with {@code shadow} is among the assigned devices of the shadow's event. */

@@ -12,8 +12,8 @@ public final class SurveyCells {
     /** Each device type has a metered and a runtime-only class of prompt devices. */
     private static final int PROMPT_CLASS_COUNT = 2 * DeviceType.ALL.size();
 
-    /** A late and an unmetered class of each type follow. They have only size level 0. */
-    public static final int CLASS_COUNT = 2 * PROMPT_CLASS_COUNT;
+    /** A late and an unmetered class of each type follow, and then both again for fixed groups. They have only size level 0. */
+    public static final int CLASS_COUNT = 3 * PROMPT_CLASS_COUNT;
 
     private static final int LEVEL_COUNT = 64;
     private static final int CELLS_PER_CLASS = LEVEL_COUNT * LEVEL_COUNT;
@@ -24,6 +24,9 @@ public final class SurveyCells {
 
     /** Returns the cell of a device that {@code useCount} unfinished events have used. */
     public static int findCell(DeviceRegistry registry, int deviceIndex, int useCount) {
+        if (registry.getUnits().isGrouped(deviceIndex)) {
+            return findGroupCell(registry, registry.getUnits().findRepresentative(deviceIndex));
+        }
         // Size classes would favor the runtime-only devices whose rating, and so whose reported shed, is overstated.
         boolean isEstimated = registry.getMeteringKind(deviceIndex) == MeteringKind.RUNTIME;
         // Counting an unfinished event would put its devices in a stratum without controls.
@@ -37,6 +40,19 @@ public final class SurveyCells {
                 2 * registry.getDeviceType(deviceIndex).ordinal() + classOffset,
                 Math.clamp(eventCount, 0, LEVEL_COUNT - 1),
                 isEstimated ? 0 : computeSizeLevel(registry.getRatedWatts(deviceIndex)));
+    }
+
+    /** The members of a group are not independent samples, so their reports count as late however prompt they are. */
+    private static int findGroupCell(DeviceRegistry registry, int representativeIndex) {
+        boolean isUnmetered = registry.getMeteringKind(representativeIndex) == MeteringKind.NONE;
+        return toCell(
+                2
+                                * (PROMPT_CLASS_COUNT
+                                        + registry.getDeviceType(representativeIndex)
+                                                .ordinal())
+                        + (isUnmetered ? 1 : 0),
+                0,
+                0);
     }
 
     public static int toCell(int classIndex, int usageLevel, int sizeLevel) {

@@ -18,6 +18,7 @@ final class LoopCloud {
      *
      * @param unresponsiveFraction of those devices, which confirm a command and ignore it
      * @param unmeteredFraction of those devices, which are enrolled without a meter
+     * @param groupSize if positive, those of one type among this many consecutive devices are a fixed group
      * @param isEnrolledAsPrompt whether rounds take the late reports for present ones
      */
     record Mix(
@@ -25,8 +26,9 @@ final class LoopCloud {
             double waterHeaterFraction,
             double unresponsiveFraction,
             double unmeteredFraction,
+            int groupSize,
             boolean isEnrolledAsPrompt) {
-        static final Mix NONE = new Mix(0, 0, 0, 0, false);
+        static final Mix NONE = new Mix(0, 0, 0, 0, 0, false);
 
         /** Returns the device's cloud, if it has one, and sets its metering in {@code record}. */
         @Nullable
@@ -46,6 +48,9 @@ final class LoopCloud {
                     isEnrolledAsPrompt ? 300 : (cloud.periodMillis + cloud.delayMillis + INTERVAL_MILLIS) / 1000);
             if (RandomStream.drawUniform(seed, deviceNumber, "unmetered") < unmeteredFraction) {
                 record.setMeteringKind(MeteringKind.NONE.ordinal()).clearRefreshSeconds();
+            }
+            if (groupSize > 0) {
+                record.setVendorGroup(record.getDeviceType() + "-" + deviceNumber / groupSize);
             }
             return cloud;
         }

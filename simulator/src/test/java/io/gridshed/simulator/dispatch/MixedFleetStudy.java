@@ -59,11 +59,12 @@ public final class MixedFleetStudy {
     static ClosedLoop createLoop(String variant, int deviceCount, long seed) {
         LoopCloud.Mix mix = switch (variant) {
             case "direct" -> LoopCloud.Mix.NONE;
-            case "mixed" -> new LoopCloud.Mix(0.85, 0.35, 0, 0, false);
-            case "as-prompt" -> new LoopCloud.Mix(0.85, 0.35, 0, 0, true);
-            case "weak-vendor" -> new LoopCloud.Mix(0.85, 0.35, 0.25, 0, false);
-            case "all-late" -> new LoopCloud.Mix(1, 1, 0, 0, false);
-            case "unmetered" -> new LoopCloud.Mix(0.85, 0.35, 0, 1, false);
+            case "mixed" -> new LoopCloud.Mix(0.85, 0.35, 0, 0, 0, false);
+            case "as-prompt" -> new LoopCloud.Mix(0.85, 0.35, 0, 0, 0, true);
+            case "weak-vendor" -> new LoopCloud.Mix(0.85, 0.35, 0.25, 0, 0, false);
+            case "all-late" -> new LoopCloud.Mix(1, 1, 0, 0, 0, false);
+            case "unmetered" -> new LoopCloud.Mix(0.85, 0.35, 0, 1, 0, false);
+            case "groups" -> new LoopCloud.Mix(0.85, 0.35, 0, 0, 20, false);
             default -> throw new IllegalArgumentException("Unknown variant=" + variant);
         };
         var loop = new ClosedLoop(
