@@ -54,27 +54,23 @@ public final class HandoverRule {
                 .filter(voter -> LogPosition.getLastEntry(voter).compareTo(requiredEntry) >= 0)
                 .map(ReplicaStatus::getNodeId)
                 .toList();
+        List<String> promptVoterIds = Stream.concat(Stream.of(leader), voters.stream())
+                .filter(voter -> !voter.getIsDiskSlow())
+                .map(ReplicaStatus::getNodeId)
+                .toList();
+        boolean isMajorityPrompt = Members.isMajority(Members.getVoterSets(leader), promptVoterIds);
         List<String> candidateIds = voters.stream()
-                .filter(voter -> BY_IMPAIRMENT.compare(voter, leader) < 0)
+                .filter(voter -> isMajorityPrompt && !voter.getIsDiskSlow() && BY_IMPAIRMENT.compare(voter, leader) < 0)
                 .sorted(BY_IMPAIRMENT.thenComparing(LogPosition::getLastEntry, Comparator.reverseOrder()))
                 .map(ReplicaStatus::getNodeId)
                 .toList();
         long nowNanos = ticker.read();
         startNanosByCandidate.keySet().retainAll(candidateIds);
-        boolean isFirstCandidate = startNanosByCandidate.isEmpty() && !candidateIds.isEmpty();
-        candidateIds.forEach(nodeId -> startNanosByCandidate.putIfAbsent(nodeId, nowNanos));
-        List<String> promptVoterIds = Stream.concat(Stream.of(leader), voters.stream())
-                .filter(voter -> !voter.getIsDiskSlow())
-                .map(ReplicaStatus::getNodeId)
-                .toList();
-        if (!Members.isMajority(Members.getVoterSets(leader), promptVoterIds)) {
-            return Optional.empty();
-        }
-        if (isFirstCandidate) {
+        if (startNanosByCandidate.size() < candidateIds.size()) {
             noOpAppender.run();
         }
+        candidateIds.forEach(nodeId -> startNanosByCandidate.putIfAbsent(nodeId, nowNanos));
         return candidateIds.stream()
-                .filter(promptVoterIds::contains)
                 .filter(currentVoterIds::contains)
                 .filter(nodeId ->
                         nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= HANDOVER_DELAY.toNanos())

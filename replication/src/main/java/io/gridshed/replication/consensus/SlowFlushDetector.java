@@ -9,11 +9,15 @@ public final class SlowFlushDetector {
     public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
 
     private static final Duration SLOW_FLUSH_DURATION = Duration.ofMillis(150);
+    /** A log whose leader has stalled stays idle, so its followers could never show that their disks have recovered. */
+    private static final Duration IDLE_EXPIRY = Duration.ofSeconds(10);
+
     private static final int PERSISTENT_FLUSH_COUNT = 3;
 
     private final Ticker ticker;
     private long previousIndex = Long.MIN_VALUE;
     private long flushStartNanos;
+    private long flushEndNanos;
     private boolean wasBehind;
     private boolean isPresentFlushSlow;
 
@@ -28,6 +32,7 @@ public final class SlowFlushDetector {
         long nowNanos = ticker.read();
         if (flushIndex != previousIndex) {
             slowFlushCount = isPresentFlushSlow ? slowFlushCount + 1 : 0;
+            flushEndNanos = nowNanos;
         }
         if (flushIndex != previousIndex || !wasBehind) {
             flushStartNanos = nowNanos;
@@ -35,7 +40,7 @@ public final class SlowFlushDetector {
         previousIndex = flushIndex;
         wasBehind = flushIndex < lastIndex;
         isPresentFlushSlow = wasBehind && nowNanos - flushStartNanos >= SLOW_FLUSH_DURATION.toNanos();
-        return isPresentFlushSlow || slowFlushCount > 0;
+        return isPresentFlushSlow || (slowFlushCount > 0 && nowNanos - flushEndNanos < IDLE_EXPIRY.toNanos());
     }
 
     /** Returns whether several flushes in a row were slow, as of the last {@link #detectSlowFlush}. */

@@ -253,7 +253,7 @@ class FollowerAppendTest {
         }
     }
 
-    /** No log writer runs until a leader is elected, and that leader's never does. */
+    /** The followers' last flush was slow, and the leader's never ends. */
     @Test
     void leaderWithStalledDiskHandsOver() throws IOException {
         Map<String, CompletableFuture<Void>> resumptions = Map.of(
@@ -266,6 +266,9 @@ class FollowerAppendTest {
             try {
                 IntStream.range(0, 3).forEach(node -> RaftLog.createGroup(group.getOptions(node)));
                 group.startNodes(0, 1, 2);
+                awaitCondition()
+                        .until(() -> IntStream.range(0, 3)
+                                .allMatch(node -> group.getLog(node).getStatus().isStalled()));
                 String leaderId =
                         awaitCondition().until(() -> group.getLog(0).getStatus().leaderId(), Objects::nonNull);
                 int leader = Integer.parseInt(leaderId.substring(1));
