@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A region's RPC service whose capacity, availability and answers to exemptions a test controls. */
 public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControlServiceImplBase {
     final List<RegistryChange> appliedChanges = new CopyOnWriteArrayList<>();
-    private final List<RegistryChange> decisionCopies = new CopyOnWriteArrayList<>();
+    public final List<RegistryChange> decisionCopies = new CopyOnWriteArrayList<>();
     public final Map<String, EventSpec> events = new ConcurrentHashMap<>();
     /** These events have ended in the region, which accepts only their cancel. */
     public final Set<String> endedEventIds = ConcurrentHashMap.newKeySet();

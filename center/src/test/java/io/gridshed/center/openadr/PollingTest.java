@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PollingTest {
     private static final String EVENT_ID = RegionViews.deriveId("oe-", "iso/e1");
@@ -436,15 +435,36 @@ class PollingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "If neither the archive nor a cell has its decision, a restored center lacks an event's remote identifier")
     void cancelsARecoveredEventThatItsServerHasDeleted() throws IOException {
-        TestCenter center = startCenter(server.getBaseUrl());
-        center.createRecoveredEvent(EVENT_ID);
+        TestCenter center = restoreFromDeliveryAlone(() -> server.events.remove("e1"));
 
-        center.awaitRun("poll", "success");
+        center.awaitEvent(EVENT_ID, EventSpec::getIsCancelled);
 
         assertThat(listActions(center)).contains("openadr_delete_event");
+    }
+
+    @Test
+    void amendsARecoveredEventThatItsServerHasChanged() throws IOException {
+        TestCenter center = restoreFromDeliveryAlone(
+                () -> server.putEvent("e1", START.plusSeconds(1), createEventDocument("p1", START, 300)));
+
+        assertThat(center.awaitEvent(EVENT_ID, spec -> spec.getTargetWatts() == 300_000)
+                        .getIsCancelled())
+                .isFalse();
+    }
+
+    /** Restores a center whose event has reached the region, and whose decision has reached neither the region nor the archive. */
+    private TestCenter restoreFromDeliveryAlone(Runnable changeServer) throws IOException {
+        TestCenter center = startCenter(server.getBaseUrl());
+        Path backup = center.createBackup();
+        server.putEvent("e1", START, createEventDocument("p1", START, 500));
+        center.awaitEvent(EVENT_ID, _ -> true);
+        center.awaitDecisionCopy();
+        center.stopAfterDeliveries();
+        center.region.decisionCopies.clear();
+        changeServer.run();
+        center.restoreBackup(backup);
+        return center;
     }
 
     @Test

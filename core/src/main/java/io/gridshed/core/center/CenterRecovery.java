@@ -58,6 +58,7 @@ public final class CenterRecovery {
         raiseCounters();
         mergeSets();
         new EventRecovery(center.getEvents()).mergeEvents(inputs.cells());
+        inputs.cells().values().forEach(new PolledOrigins(center.getOpenAdr())::recoverOrigins);
         inputs.cells().keySet().forEach(this::fenceCell);
         if (inputs.isBackup()) {
             skipResultVersions();

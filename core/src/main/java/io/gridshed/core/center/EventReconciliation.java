@@ -22,6 +22,8 @@ public final class EventReconciliation {
                 .map(delivery -> new EventTable.Delivery(
                         delivery.region(),
                         delivery.spec().toBuilder()
+                                .setOrigin(new PolledOrigins(state.getOpenAdr())
+                                        .encodeOrigin(delivery.spec().getEventId()))
                                 .setFence(state.getCells().getFence(delivery.region()))
                                 .build()))
                 .toList();

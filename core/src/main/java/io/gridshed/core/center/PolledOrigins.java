@@ -1,0 +1,34 @@
+package io.gridshed.core.center;
+
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
+import com.google.protobuf.ByteString;
+import io.gridshed.core.center.proto.OpenAdrObject;
+import io.gridshed.core.region.EventSteps;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+
+/**
+ * Sends the remote identifier of a polled OpenADR event with each delivery. A restored center that recovers the event from a cell can
+ * thus ask its server for the document, or learn of its deletion.
+ */
+record PolledOrigins(OpenAdrTable openAdr) {
+    /** Returns no bytes unless the event is polled. */
+    ByteString encodeOrigin(String eventId) {
+        return openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, eventId)
+                .filter(OpenAdrObject::hasOrigin)
+                .map(object -> object.toBuilder().setDocument("{}").build().toByteString())
+                .orElse(ByteString.EMPTY);
+    }
+
+    void recoverOrigins(RegionStateMachine cell) {
+        for (RegionEvent event : cell.getEvents()) {
+            ByteString origin = EventSteps.getWholeSpec(event.getSpec()).getOrigin();
+            if (!origin.isEmpty()
+                    && openAdr.findObject(OpenAdrObject.Type.TYPE_EVENT, event.getEventId())
+                            .isEmpty()) {
+                openAdr.putObject(parseMessage(OpenAdrObject.parser(), origin.toByteArray(), "The origin of an event"));
+            }
+        }
+    }
+}
