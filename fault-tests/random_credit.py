@@ -260,4 +260,5 @@ def test_random_history(cluster):
     check_audits(cluster, history.event_ids[:2])
 
 
-run_test(test_random_history, lambda: Cluster(os.path.abspath(sys.argv[1]), voter_count=3, heap_mb=320))
+if __name__ == "__main__":
+    run_test(test_random_history, lambda: Cluster(os.path.abspath(sys.argv[1]), voter_count=3, heap_mb=320))

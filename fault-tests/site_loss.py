@@ -63,6 +63,23 @@ def sample_readings_indexes(cluster: Cluster, end_time: float) -> list[tuple[flo
     return samples
 
 
+def restore_sites(cluster: Cluster, sites: list[str]) -> float:
+    """Follows docs/backup.md for erased sites. Returns a time before which no restored region answered a device."""
+    cluster.run_cli("archive", "restore", "--site", ",".join(sites))
+    for site in sites:
+        cluster.start_site(site)
+    regions = [site for site in sites if site != "center"]
+    for region in regions:
+        cluster.wait_for_region_state(region, "needs_rebuild")
+    rebuild_time = time.time()
+    for region in regions:
+        options = ["--old-nodes-retired", "--exemptions-reconciled", "--scheduled-events", "keep"]
+        cluster.run_cli("region", "rebuild", region, *options, is_checked=False)
+    for region in cluster.regions:
+        cluster.wait_for_region_state(region, "ready")
+    return rebuild_time
+
+
 def lose_sites(cluster: Cluster, sites: list[str], loss_time: float) -> None:
     name = "-".join(sites)
     samples = sample_readings_indexes(cluster, loss_time)
@@ -79,14 +96,7 @@ def lose_sites(cluster: Cluster, sites: list[str], loss_time: float) -> None:
         lost_s = loss_time - max((sample_time for sample_time, index in samples if index <= archived_index), default=0)
         cluster.record_entry("measurement", True, sites=sites, lost_readings_s=round(lost_s, 1))
         report_check(cluster, f"{name}: lost readings", 1, [f"lost_s={lost_s}"] if lost_s > MAX_LOST_READINGS_S else [])
-    cluster.run_cli("archive", "restore", "--site", ",".join(sites))
-    for site in sites:
-        cluster.start_site(site)
-    if "north" in sites:
-        cluster.wait_for_region_state("north", "needs_rebuild")
-        options = ["--old-nodes-retired", "--exemptions-reconciled", "--scheduled-events", "keep"]
-        cluster.run_cli("region", "rebuild", "north", *options, is_checked=False)
-    cluster.wait_for_region_state("north", "ready")
+    restore_sites(cluster, sites)
     await_fleet(cluster)
     create_event(cluster, name)
     is_dispatched = await_confirmations(cluster, name)
