@@ -245,7 +245,9 @@ def compare_snapshots(cluster, site, log_name, file_name):
             if archive is None:
                 return [f"node_id={node_id} sends no snapshot"]
             directory = Path(os.environ.get("RECORD_DIRECTORY", cluster.work_directory), node_id)
-            files.append(zipfile.ZipFile(io.BytesIO(archive)).extract(f"data/{file_name}", directory))
+            shutil.rmtree(directory / "data", ignore_errors=True)
+            zipfile.ZipFile(io.BytesIO(archive)).extractall(directory)
+            files.append(directory / "data" / file_name)
     digests = compute_digests(cluster, files)
     return [] if len(set(digests)) == 1 else [f"digests={dict(zip(node_ids, digests))}"]
 

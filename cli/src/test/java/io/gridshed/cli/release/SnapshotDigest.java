@@ -1,15 +1,24 @@
 package io.gridshed.cli.release;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ColumnPage;
+import io.gridshed.core.region.proto.ScopeRecord;
 import io.gridshed.core.region.proto.SnapshotPart;
+import io.gridshed.core.region.proto.StoredEvent;
+import io.gridshed.core.store.TableId;
+import io.gridshed.core.store.proto.KeyValue;
+import io.gridshed.server.store.RecordStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,11 +30,24 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Prints one hash per argument, a {@code center.pb} or {@code region-state.pb}. Equal states have equal hashes. */
+/** Prints one hash per argument, a {@code center.pb} or {@code region-state.pb}. It covers the record store beside the file. Equal states have equal hashes. */
 public final class SnapshotDigest {
     private static final int COLUMN_PAGE_SIZE = 16_384;
     private static final Set<String> BITMAP_FIELDS =
             Set.of("devices", "added_devices", "released_devices", "selected_devices", "assigned_devices");
+
+    /** The tables whose records have bitmaps or maps. */
+    private static final Map<Byte, Parser<? extends Message>> PARSERS_BY_PREFIX = Map.of(
+            TableId.SEALED_EVENTS.prefix,
+            StoredEvent.parser(),
+            TableId.SEALED_EVENT_SUMMARIES.prefix,
+            StoredEvent.parser(),
+            TableId.SCOPE_RECORDS.prefix,
+            ScopeRecord.parser(),
+            TableId.FINAL_EVENTS.prefix,
+            EventRecord.parser(),
+            TableId.DECISIONS.prefix,
+            Decision.parser());
 
     private SnapshotDigest() {}
 
@@ -40,12 +62,31 @@ public final class SnapshotDigest {
                     normalizeMessage(part).map(Message::toString).forEach(hasher::putUnencodedChars);
                 }
             }
+            RecordStorage.IN_MEMORY
+                    .restoreStore(Path.of(argument)
+                            .toAbsolutePath()
+                            .resolveSibling(".")
+                            .normalize())
+                    .captureEntries()
+                    .flatMap(SnapshotDigest::normalizeMessage)
+                    .map(Message::toString)
+                    .forEachOrdered(hasher::putUnencodedChars);
             System.out.println(hasher.hash());
         }
     }
 
     /** Gives equal values one encoding: a bitmap has several, and a column page has three widths or is absent. */
     static Stream<Message> normalizeMessage(Message message) {
+        if (message instanceof KeyValue entry) {
+            Parser<? extends Message> parser =
+                    PARSERS_BY_PREFIX.get(entry.getKey().byteAt(0));
+            return parser == null
+                    ? Stream.of(entry)
+                    : normalizeMessage(parseMessage(parser, entry.getValue().toByteArray(), "A record"))
+                            .map(value -> entry.toBuilder()
+                                    .setValue(ByteString.copyFromUtf8(value.toString()))
+                                    .build());
+        }
         if (message instanceof ColumnPage page && !page.getImage().isEmpty()) {
             ColumnPage.Builder normalized = page.toBuilder().clearImage();
             int width = page.getImage().size() / COLUMN_PAGE_SIZE;

@@ -2,6 +2,8 @@ package io.gridshed.cli.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.SealPlanner;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -233,6 +235,9 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
         }
         nowMillis = endMillis;
         applyEntry(entry -> entry.setAdvanceTime(AdvanceTimeEntry.getDefaultInstance()));
+        applyEntry(entry -> entry.getSealEventsBuilder()
+                .addAllEventIds(SealPlanner.selectEventIds(state, nowMillis, DispatchSettings.DEFAULT))
+                .setReadingIntervalSeconds(getIntervalSeconds()));
     }
 
     /** Returns the entry's log index. */

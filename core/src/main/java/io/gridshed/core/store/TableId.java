@@ -68,7 +68,7 @@ public enum TableId {
     /** Event identifier: the highest sequence of a change of method. */
     METHOD_CHANGE_SEQUENCES(65);
 
-    final byte prefix;
+    public final byte prefix;
 
     TableId(int prefix) {
         this.prefix = (byte) prefix;

@@ -8,6 +8,8 @@ import static io.gridshed.core.region.RegionFixture.createRegion;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.dispatch.SealPlanner;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventScope;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class EventLifecycleTest {
@@ -45,10 +46,7 @@ class EventLifecycleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A finished event never leaves the heap or the snapshots of its region",
-            withExceptions = AssertionError.class)
-    void boundsTheSnapshotThroughYearsOfWeeklyEvents() {
+    void boundsTheStateInTheHeapThroughYearsOfWeeklyEvents() {
         RegionFixture weeklyRegion = createRegion(1, 1000);
         long[] snapshotBytesByYear = new long[10];
 
@@ -64,16 +62,22 @@ class EventLifecycleTest {
                             .filter(index -> index % 2 == 0)
                             .toArray());
             weeklyRegion.advanceBy(Duration.ofDays(7));
+            weeklyRegion.confirmStates();
+            weeklyRegion.applyEntry(entry -> entry.getSealEventsBuilder()
+                    .addAllEventIds(SealPlanner.selectEventIds(
+                            weeklyRegion.state, weeklyRegion.nowMillis, DispatchSettings.DEFAULT))
+                    .setReadingIntervalSeconds(300));
             if (week % 52 == 51) {
                 snapshotBytesByYear[week / 52] = weeklyRegion
                         .state
                         .captureSnapshot()
+                        .filter(part -> !part.hasStoreEntry())
                         .mapToLong(SnapshotPart::getSerializedSize)
                         .sum();
             }
         }
 
-        assertThat(snapshotBytesByYear[9]).isLessThan(snapshotBytesByYear[4] * 3 / 2);
+        assertThat(snapshotBytesByYear[9]).isLessThan(snapshotBytesByYear[0] * 11 / 10);
     }
 
     @Test

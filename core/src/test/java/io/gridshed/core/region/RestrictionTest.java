@@ -21,7 +21,6 @@ import io.gridshed.core.region.proto.RestrictionKind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 class RestrictionTest {
@@ -92,11 +91,9 @@ class RestrictionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No message tells a region that an event can never run again, so it keeps that event's opt-outs",
-            withExceptions = AssertionError.class)
     void freesOptOutOfAnEventThatFinishedAYearAgo() {
         finishEventWithOptOut();
+        region.applyChange(change -> change.setEndOptOutsEventId("E1"));
 
         assertThat(region.state.findRestrictions(0)).isEmpty();
     }

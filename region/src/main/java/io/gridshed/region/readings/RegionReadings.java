@@ -147,12 +147,13 @@ public final class RegionReadings implements AutoCloseable {
         if (log.getStatus().isLeader() && control.isClockConfirmed()) {
             long retentionStartMillis = validator.getRetentionStartMillis();
             // Only a published version pins an event's readings, and an event can be longer than the retention period.
-            long beforeMillis = control.getState().getEvents().stream()
-                    .filter(event -> !event.wasFinishedBy(retentionStartMillis))
-                    .mapToLong(event -> EventWindow.computeWindow(
-                                    event, validator.grid().getIntervalSeconds())
-                            .rampInStartMillis())
-                    .reduce(retentionStartMillis, Math::min);
+            long beforeMillis =
+                    control.getState().getEventHistory().listEvents(retentionStartMillis, retentionStartMillis).stream()
+                            .filter(event -> !event.wasFinishedBy(retentionStartMillis))
+                            .mapToLong(event -> EventWindow.computeWindow(
+                                            event, validator.grid().getIntervalSeconds())
+                                    .rampInStartMillis())
+                            .reduce(retentionStartMillis, Math::min);
             var _ = log.appendEntry(ReadingsStateMachine.createEntry()
                     .setExpireBeforeMillis(beforeMillis)
                     .build()
