@@ -45,7 +45,7 @@ Not tested: the plan's accuracy, RPC authorization, S3, saved mappings, OpenADR,
 
 ## Findings
 
-None was fixed at 14164ea0. The causes come from reading the code.
+None was fixed at 14164ea0; the first four [are now](restored-events.md). The causes come from reading the code.
 
 | Finding | Trigger | Measured | Probable cause |
 |---|---|---|---|

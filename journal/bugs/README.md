@@ -119,7 +119,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [A small event took a new device every 20 seconds](small-event-cycles-devices.md)
 - [A sole voter discarded acknowledged entries behind a zeroed sector](zeroed-sector-on-sole-voter.md)
 - [A spreadsheet cut a long identifier, and its home was not exempt](identifier-cut-to-15-digits.md)
-- [A statement books no correction once the rows of a settled version are lost (open)](settled-rows-lost.md)
+- [A statement books no correction once the rows of a settled version are lost](settled-rows-lost.md)
 - [A statement omitted an event of its period](statement-omits-event.md)
 - [A sum of regions lost most of the error of their missing readings](sum-shrinks-missing-error.md)
 - [A suspension stopped the send window and region time](suspension-stops-send-window.md)

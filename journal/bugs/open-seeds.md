@@ -2,13 +2,18 @@
 
 A seed replays only at its commit.
 
-## Open
+None is open.
 
-**Seed 92 at 92d2723e: acknowledged readings stay in an outbox.** North is rebuilt at 44 s and releases `north-device-3` at 51 s.
-The center is lost at 65 s. After its restore, south adopts the device at 92 s, with a list in which north owns it until 3,600 s.
-At 815 s, south still has readings to forward to north, and no region stores the device's readings from 60 s and 240 s.
-The probable cause is that north's list ends its period earlier, so that it refuses them and south routes them to north again.
-Why the lists differ is not traced.
+## Seed 92 at 92d2723e
+
+Acknowledged readings stayed in an outbox. North committed the release of `north-device-3` at 51 s. Its second entry, which ends the period, follows only
+while the center's call waits, and the center was lost first. The merge of that commit (`DeviceRecovery`) found the released device in north's state, ended the period
+itself at 3,600 s, and told only south. North's period stayed open, so it refused every reading after the release, and south routed each to north again.
+
+We had guessed that north's list ended earlier, and that its rebuild mattered. Neither was so.
+
+The restore from the archive had already removed the cause: the release is archived before it is sent, so the restored center repeats it, and the source ends the period.
+`RebuiltOwnershipTest` has the case, which fails at 92d2723e. The simulation now compares each cell's lists with the center's.
 
 ## Fixed
 

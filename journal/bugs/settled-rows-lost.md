@@ -1,4 +1,4 @@
-# A statement books no correction once the rows of a settled version are lost (open)
+# A statement books no correction once the rows of a settled version are lost
 
 **Found by** an independent test of the operator's tools, once, after a restore of a region and of the center.
 
@@ -6,6 +6,6 @@
 
 **Cause.** An adjustment is the difference between two versions' rows, and `EventSettler` cannot fetch the settled ones.
 
-**No fix was built.** It would have to rebuild each home's settled amount from the files of all earlier statements, and a statement is given only the previous one.
+**Fix.** Each statement has a [ledger](../restored-events.md#after-a-backup) of what it booked.
 
-**Test.** None. An attempt in `ResultRecoveryTest` did not reach the statement: its restored region lacked the readings, and refused a newer version.
+**Test.** `ResultRecoveryTest`.

@@ -1,0 +1,55 @@
+# Events, versions and statements across a restore
+
+## Problem
+
+A restore cancelled the running events as of the last archived entry. No device could learn of that cancel before the rebuild, so 560 of 1,277 Wh
+were paid in [the audit](audit-of-the-redesigns.md). The cancel also had epoch 0, and the center, which orders a device's commands by epoch, listed it before its curtailment.
+
+## Invariant
+
+**A restore is an outage, followed by a cancel.** It changes no event and backdates no entry. Events do not advance until the cell has an epoch.
+The entry that ends the rebuild cancels those that had begun, since devices can receive a release only from then on.
+
+| Consequence | Reason |
+|---|---|
+| The periods of assigned devices are renewed once at the rebuild | The lost cell may have renewed them, and a rest must count from the true end |
+| `lost_period` ends one lease after the rebuild | An offline device keeps a lost command that long |
+| A day with a lost period is no baseline day | Its imported readings can hold shed. Deleting the merge had dropped this rule |
+
+## Options
+
+| End of the window | Verdict |
+|---|---|
+| The last archived entry | Paid 44% in the audit's case |
+| The end of the archived leases | Rejected by reasoning: with a lagging archive, the cell renewed them for longer |
+| **The rebuild's cancel** | Chosen. The same case credits all 100 whole intervals |
+| The last lease of any offline device | Rejected by reasoning: 15 minutes of every other home's rebound would lower its payment. As after any cancel, what an offline device sheds later is unpaid: 12 of 52 intervals in the audit's second case |
+
+## After a backup
+
+| Loss | Decision | Rejected |
+|---|---|---|
+| Version numbers | Each event that exists at the restore continues at the seconds since 2020. That number also dates the loss, so a cell needs no list of events | A list in the header, which every entry copies |
+| Readings between regions | The backup reads the outboxes first, and the restore forwards them again | Up to five passes over all snapshots, as in f5ea7f3c, which could still fail |
+| Settled rows | Each statement has a ledger of its own bookings, and the operator names the earlier statements. Their sum must equal the settled total | Carrying all amounts into each statement: it grows with events times homes |
+
+A successor with fewer readings than the settled version is not booked. Otherwise the restored region's automatic final version would take payments back before anyone had imported the lost readings.
+
+## The center's last decisions
+
+A delivery can reach a cell before the copy of its decision does. A restored center then had a polled OpenADR event without its remote identifier, and missed its deletion.
+The delivery now carries that identifier. Cancelling every event without a document was rejected: it may be served, or come from another server.
+
+A refusal that reached neither the archive nor a cell remains a [limit](../docs/guarantees.md#after-a-lost-site). The alternative is an isolated center that cannot refuse while its archive is down.
+
+## What stays of the merge
+
+`RestoreApplier` copies the center's registry to a restored cell, in one direction. An adoption does not wait for the destination's archive, and a backup's sites have different times,
+so each of its branches is still reachable. `LostResults` computes lost periods and version numbers, and reads the credited periods that restores of earlier releases stored.
+
+## Replaced tests
+
+| Earlier | Now |
+|---|---|
+| `PollingTest`'s expected failure created an event by hand | It restores a center from a cell's delivery alone, and requires the cancel. A second case requires an amend |
+| `ResultRecoveryTest`: the lost period ends at the rebuild | It ends 15 minutes later |
