@@ -22,6 +22,7 @@ class SpinModelTest {
     static final List<String> MODELS = List.of(
             "archive.pml",
             "commands.pml",
+            "connector.pml",
             "membership.pml",
             "observations.pml",
             "ownership.pml",

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Acts as the device for equipment that does not follow the device protocol. Any thread may call its public methods. */
@@ -45,6 +46,9 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
 
     /** Whether {@link #findDirective} has withheld a curtailment since the listener's last call. */
     private boolean isListenerWaiting;
+
+    /** The regions that have answered with the release of a moved device before {@link #hasSynced}. */
+    private List<String> formerRegions = List.of();
 
     private long effectChangeMillis = Long.MIN_VALUE;
     private @Nullable Measurement measurement;
@@ -184,6 +188,17 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
                 command,
                 command.hasReleaseAtMs() ? requestSentMillis : Math.max(requestSentMillis, command.getWriteByMs()));
         if (!hasSynced) {
+            // The equipment may hold a newer state of the destination. Only coming back here shows that no region has
+            // one.
+            if (hasConnection
+                    && !current.getDestinationRegion().isEmpty()
+                    && !formerRegions.contains(getCell().getRegion())) {
+                formerRegions = Stream.concat(
+                                formerRegions.stream(), Stream.of(getCell().getRegion()))
+                        .toList();
+                handleRedirect(current.getDestinationRegion());
+                return;
+            }
             hasSynced = true;
             notifyListener();
         }

@@ -59,7 +59,7 @@ public final class GrpcLinkTransport implements LinkTransport, AutoCloseable {
                             "The link to node={} failed with status={}: {}",
                             node.getNodeId(),
                             Status.fromThrowable(failure).getCode(),
-                            Throwables.getRootCause(failure).getMessage());
+                            Throwables.getRootCause(failure).toString());
                 }
                 closeListener.run();
             }

@@ -42,7 +42,7 @@ final class LinkThread {
 
     /** Starts {@code operation} on the link's thread. Any thread may call this. */
     <T> CompletableFuture<T> submitOperation(Supplier<CompletableFuture<T>> operation) {
-        return CompletableFuture.supplyAsync(operation, this::submitTask).thenCompose(result -> result);
+        return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, this::submitTask);
     }
 
     /** A defect in one device's listener must not keep a release from the other devices. */

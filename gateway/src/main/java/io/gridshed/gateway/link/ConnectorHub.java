@@ -126,7 +126,7 @@ public final class ConnectorHub implements Worker {
                 .setRegionTimeMs(control.getRegionTimeMillis())
                 .setTopologyVersion(topologyVersion)
                 .build();
-        for (ConnectorSession session : sessions) {
+        for (ConnectorSession session : List.copyOf(sessions)) {
             if (!session.isLive(STREAM_TIMEOUT)) {
                 sessions.remove(session);
                 session.releaseStream();

@@ -109,6 +109,7 @@ final class ShardRequests {
                         .setRegionTimeMs(current.regionTimeMillis())
                         .setCreditReadingCount(current.uploadCredit().readingCount())
                         .setCreditDelayMs(current.uploadCredit().delayMillis())
+                        .setDestinationRegion(registry.getDestinationRegion(deviceIndex))
                         .setIsRemoved(!registry.isOwned(deviceIndex)
                                 && registry.getDestinationRegion(deviceIndex).isEmpty()));
             case SyncReply.KeepaliveAck _ -> response.setKeepalive(true);

@@ -351,7 +351,7 @@ final class PushScheduler {
         return link == null || link.isDirect();
     }
 
-    boolean isUnconfirmed(int deviceIndex) {
+    private boolean isUnconfirmed(int deviceIndex) {
         return observations.getConfirmedIndex(deviceIndex) < shadows.getCommandIndex(deviceIndex);
     }
 

@@ -231,11 +231,11 @@ final class SyncResponder {
 
     /** A redirect carries no state, and the destination may not have adopted the device, so the release precedes it. */
     private boolean needsRelease(int deviceIndex, StatusView status) {
-        if (status.getAppliedEpoch() != 0 || status.getAppliedIndex() != 0) {
-            return status.isBehind(state);
-        }
-        // A connector does not know what the equipment has accepted on an earlier connection.
-        return registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE && pushes.isUnconfirmed(deviceIndex);
+        // A connector does not know what equipment has accepted on an earlier connection.
+        boolean mayHoldState = status.getAppliedEpoch() != 0
+                || status.getAppliedIndex() != 0
+                || registry.getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE;
+        return mayHoldState && status.isBehind(state);
     }
 
     /** Returns false for a removed device, which has no destination and keeps receiving its last release. */

@@ -121,7 +121,20 @@ final class ExemptionChecker extends PromiseChecker {
                                 hasReleaseInTransit[device] ? "applied" : "was sent"));
     }
 
+    /** A charger's exemption is acknowledged only once it has confirmed its release, or its lease has expired. */
+    private void checkChargerStopped(int device, long nowMicros) {
+        long sinceMicros = exemptSinceMicros[device];
+        if (nowMicros > sinceMicros && facts.devices.getAttributes(device).isCharger()) {
+            checkCase(
+                    !facts.deviceStates.isCurtailing[device],
+                    () ->
+                            "device_id=%s is curtailed at time_us=%d, after its exemption was acknowledged at received_us=%d"
+                                    .formatted(facts.devices.getDeviceId(device), nowMicros, sinceMicros));
+        }
+    }
+
     private void checkStopped(int device, long nowMicros) {
+        checkChargerStopped(device, nowMicros);
         long sinceMicros = optedOutSinceMicros[device];
         if (facts.deviceStates.isCurtailing[device] && nowMicros - RunFacts.TRANSIT_MICROS > sinceMicros) {
             reportViolation(() -> "device_id=%s is curtailed at time_us=%d, after its opt-out at time_us=%d"

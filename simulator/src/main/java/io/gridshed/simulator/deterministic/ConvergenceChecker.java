@@ -26,7 +26,11 @@ import java.util.function.Function;
 
 /** Decides whether the system has converged after its faults, and whether its replicas then agree. */
 record ConvergenceChecker(
-        SimulationContext context, SimulatedCluster cluster, SimulatedOperator operator, List<SimulatedHome> homes) {
+        SimulationContext context,
+        SimulatedCluster cluster,
+        SimulatedOperator operator,
+        List<SimulatedHome> homes,
+        List<SimulatedEquipment> equipment) {
     /** A running event has had a round within this time. */
     private static final long MAX_ROUND_AGE_MILLIS = 30_000;
 
@@ -40,7 +44,8 @@ record ConvergenceChecker(
                 .or(() -> cluster.getCenter().getFirst().getProgram().readState(this::findCenterWork))
                 .or(() -> findFirst(SimulatedCluster.REGIONS, this::findRegionWork))
                 .or(() -> findFirst(homes, this::findDeviceWork))
-                .or(new ObservationChecker(context, cluster, homes)::findMissingObservation);
+                .or(() -> findFirst(equipment, this::findEquipmentWork))
+                .or(new ObservationChecker(context, cluster, homes, equipment)::findMissingObservation);
     }
 
     Optional<String> findOperatorWork() {
@@ -85,7 +90,7 @@ record ConvergenceChecker(
 
     private Optional<String> findCenterWork(CenterState state) {
         return describeUnless(
-                state.getDirectory().getDeviceCount() == homes.size()
+                state.getDirectory().getDeviceCount() == homes.size() + equipment.size()
                         && state.getOutbox().countChanges(SimulatedCluster.REGIONS, Long.MAX_VALUE) == 0
                         && state.getEvents().listDeliveries().isEmpty(),
                 "the center has undelivered changes");
@@ -131,6 +136,17 @@ record ConvergenceChecker(
                 .or(() -> describeUnless(hasUploadedReadings(home), "has unacknowledged readings"))
                 .or(() -> findShadowDifference(home, owners.getFirst()))
                 .map(reason -> "device_id=" + home.deviceId + " " + reason);
+    }
+
+    private Optional<String> findEquipmentWork(SimulatedEquipment device) {
+        return describeUnless(
+                SimulatedCluster.REGIONS.stream()
+                        .map(cluster::getCellState)
+                        .filter(state -> isOwner(state.getRegistry(), device.deviceId))
+                        .map(state -> state.getShadows()
+                                .getDesiredState(state.getRegistry().findDeviceIndex(device.deviceId)))
+                        .anyMatch(desired -> desired.sequenceNumber().equals(device.getSequenceNumber())),
+                "device_id=" + device.deviceId + " has not applied its desired state");
     }
 
     /** A device may have any former region's nodes as its bootstrap nodes. */

@@ -12,13 +12,18 @@ import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Checks the queries over a cell's partitioned observations against what the devices have really applied. */
-record ObservationChecker(SimulationContext context, SimulatedCluster cluster, List<SimulatedHome> homes) {
+record ObservationChecker(
+        SimulationContext context,
+        SimulatedCluster cluster,
+        List<SimulatedHome> homes,
+        List<SimulatedEquipment> equipment) {
     private static final long MEAN_CHECK_INTERVAL_MICROS = 2 * EventQueue.SECOND;
 
     /** Runs queries on random nodes until the faults stop. */
@@ -95,17 +100,20 @@ record ObservationChecker(SimulationContext context, SimulatedCluster cluster, L
         Map<Integer, SequenceNumber> commands = Maps.toMap(
                 devices,
                 deviceIndex -> new SequenceNumber(shadows.getEpoch(deviceIndex), shadows.getCommandIndex(deviceIndex)));
-        Map<String, SimulatedHome> homesByDeviceId = Maps.uniqueIndex(homes, home -> home.deviceId);
-        for (int deviceIndex : observations.filterConfirmedDevices(devices)) {
-            SimulatedHome home =
-                    requireNonNull(homesByDeviceId.get(state.getRegistry().getDeviceId(deviceIndex)));
+        Map<String, SequenceNumber> appliedByDeviceId = new HashMap<>();
+        RoaringBitmap confirmed = observations.filterConfirmedDevices(devices);
+        homes.forEach(
+                home -> appliedByDeviceId.put(home.deviceId, home.loadState().sequenceNumber()));
+        equipment.forEach(device -> appliedByDeviceId.put(device.deviceId, device.getSequenceNumber()));
+        for (int deviceIndex : confirmed) {
+            String deviceId = state.getRegistry().getDeviceId(deviceIndex);
             SequenceNumber command = requireNonNull(commands.get(deviceIndex));
-            SequenceNumber applied = home.loadState().sequenceNumber();
+            SequenceNumber applied = requireNonNull(appliedByDeviceId.get(deviceId));
             // A renewal can raise the epoch of a state and keep its command index.
             if (command.isNewerThan(applied) && command.index() > applied.index()) {
                 context.observer()
                         .reportViolation(
-                                "device_id=" + home.deviceId + " counts as confirmed, but has not applied " + command);
+                                "device_id=" + deviceId + " counts as confirmed, but has not applied " + command);
             }
         }
     }

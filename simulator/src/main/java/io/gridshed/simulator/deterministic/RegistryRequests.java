@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.ImportReport;
@@ -50,29 +51,45 @@ final class RegistryRequests extends RequestSource {
         super(dependencies);
     }
 
-    void enrollDevices(String region, List<SimulatedHome> regionHomes) {
+    void enrollDevices(String region, List<SimulatedHome> regionHomes, List<String> chargerIds) {
         Map<String, Map<String, String>> rows = new LinkedHashMap<>();
         for (SimulatedHome home : regionHomes) {
-            String feeder = EventRequests.FEEDERS.get(rows.size() % EventRequests.FEEDERS.size());
-            String type = random.chooseItem(List.of(DeviceType.values())).name();
-            context.history()
-                    .appendRow(HistoryTables.DEVICES, new DeviceRow(home.deviceId, region, feeder, type, false, false));
-            fixedColumns.put(
+            defineDevice(
                     home.deviceId,
-                    Map.of(
-                            "device_id",
-                            home.deviceId,
-                            "device_type",
-                            type,
-                            "rated_kw",
-                            Integer.toString(HomeHardware.RATED_WATTS / 1000),
-                            "feeder",
-                            feeder));
+                    region,
+                    rows.size(),
+                    random.chooseItem(List.of(DeviceType.values())),
+                    home.usesRelay() ? ConnectorConfig.MQTT_KIND : "");
             rows.put(
                     home.deviceId,
                     Map.of(RegistryModel.REGION, region, RegistryModel.HOME_ID, "home-" + homes.indexOf(home) / 2));
         }
+        for (String deviceId : chargerIds) {
+            defineDevice(deviceId, region, rows.size(), DeviceType.EV_CHARGER, ConnectorConfig.OCPP_KIND);
+            rows.put(deviceId, Map.of(RegistryModel.REGION, region, RegistryModel.HOME_ID, ""));
+        }
         importUntilCommitted(rows);
+    }
+
+    private void defineDevice(String deviceId, String region, int rowIndex, DeviceType type, String connector) {
+        String feeder = EventRequests.FEEDERS.get(rowIndex % EventRequests.FEEDERS.size());
+        context.history()
+                .appendRow(
+                        HistoryTables.DEVICES,
+                        new DeviceRow(deviceId, region, feeder, type.name(), false, false, "", "", connector));
+        fixedColumns.put(
+                deviceId,
+                Map.of(
+                        "device_id",
+                        deviceId,
+                        "device_type",
+                        type.name(),
+                        "rated_kw",
+                        Integer.toString(HomeHardware.RATED_WATTS / 1000),
+                        "feeder",
+                        feeder,
+                        "connector",
+                        connector));
     }
 
     void importIntoHome(SimulatedHome home, String homeId) {

@@ -50,6 +50,7 @@ final class SimulatedConfiguration {
                         nodes,
                         Map.of())
                 .withZones(parameters.listZones())
+                .withConnectors(parameters.hasConnectors() ? SimulatedConnectors.createConfigs() : List.of())
                 .withSettings(
                         "center",
                         parameters.answersPendingEarly()

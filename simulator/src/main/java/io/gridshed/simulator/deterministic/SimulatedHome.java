@@ -42,6 +42,7 @@ final class SimulatedHome extends HomeHardware {
     private HomeNetwork.Impairment impairment = HomeNetwork.Impairment.NONE;
     private @Nullable DeviceAgent agent;
     private DeviceCredentials credentials;
+    private @Nullable RelayedMqttClient relay;
     private boolean isAwaitingInstaller;
 
     /** The region that sent the applied state. */
@@ -119,8 +120,20 @@ final class SimulatedHome extends HomeHardware {
         return Optional.of(site).filter(_ -> isCurtailed() && !site.equals(commandingRegion));
     }
 
+    /** Makes the home use MQTT through a connector. Call it before the first boot. */
+    void enableRelay(SimulatedConnectors connectors) {
+        relay = new RelayedMqttClient(this, cluster, connectors);
+    }
+
+    boolean usesRelay() {
+        return relay != null;
+    }
+
     void bootDevice() {
         agent = new DeviceAgent(runtime, credentials, address.getPort(), this, getDeviceMillis());
+        if (relay != null) {
+            relay.attachAgent(agent);
+        }
         recordLinkState();
         scheduleWakeUp();
     }
@@ -128,6 +141,9 @@ final class SimulatedHome extends HomeHardware {
     void cutPower() {
         context.observer().countCaseIf(isCurtailed(), Coverage.CURTAILED_DEVICE_REBOOTED);
         agent = null;
+        if (relay != null) {
+            relay.closeConnection();
+        }
         endCurtailment(getDeviceMillis());
         recordRow(DeviceLogKind.REBOOTED, null, 0);
         recordLinkState();
@@ -189,42 +205,51 @@ final class SimulatedHome extends HomeHardware {
             long sentMillis = message instanceof FromNode.SyncResponse response
                     ? agent.findRequestSentMillis(response)
                     : DeviceAgent.NOT_OUTSTANDING;
-            if (command.state().isCurtailment()) {
-                context.model()
-                        .addTransmission(new Curtailment(
-                                context.getNowMicros(),
-                                deviceId,
-                                command.state().eventId(),
-                                sender.getSite()));
-                Runnable listener = curtailmentListener;
-                curtailmentListener = () -> {};
-                listener.run();
-            }
-            context.observer().writeTrace(() -> sender.getId() + " sends to " + deviceId + ": " + command);
-            recordRow(
-                    DeviceLogKind.TRANSMITTED,
-                    command.state(),
-                    sentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(sentMillis));
+            recordCommand(sender.getId(), sender.getSite(), command, sentMillis);
         }
+    }
+
+    /** @param sentMillis when the device sent the request that {@code command} answers, if it answers one */
+    void recordCommand(String senderId, String region, Command command, long sentMillis) {
+        if (command.state().isCurtailment()) {
+            context.model()
+                    .addTransmission(new Curtailment(
+                            context.getNowMicros(), deviceId, command.state().eventId(), region));
+            Runnable listener = curtailmentListener;
+            curtailmentListener = () -> {};
+            listener.run();
+        }
+        context.observer().writeTrace(() -> senderId + " sends to " + deviceId + ": " + command);
+        recordRow(
+                DeviceLogKind.TRANSMITTED,
+                command.state(),
+                sentMillis == DeviceAgent.NOT_OUTSTANDING ? 0 : clock.toReferenceMicros(sentMillis));
     }
 
     void receiveDatagram(Host sender, byte[] datagram) {
         FromNode message = agent == null ? null : agent.decodeDatagram(datagram.clone(), 0, datagram.length);
         if (agent != null && message != null) {
             countArrival(message);
-            DesiredState previousState = getAppliedState();
             long redirectedMillis =
                     message instanceof FromNode.SyncResponse response && response.reply() instanceof SyncReply.Redirect
                             ? agent.findRequestSentMillis(response)
                             : DeviceAgent.NOT_OUTSTANDING;
-            agent.receiveMessage(message, getDeviceMillis());
-            reportHeldCurtailment(sender.getSite(), previousState, redirectedMillis);
-            if (!isRecordedAsOnline && !getAppliedState().equals(previousState)) {
-                // The checkers take an applied command as proof of a working link.
-                recordRow(DeviceLogKind.LINK_DOWN, null, 0);
-            }
-            scheduleWakeUp();
+            DeviceAgent receiver = agent;
+            receiveMessage(
+                    sender.getSite(), redirectedMillis, () -> receiver.receiveMessage(message, getDeviceMillis()));
         }
+    }
+
+    /** @param delivery passes the agent a message from {@code region} */
+    void receiveMessage(String region, long redirectedMillis, Runnable delivery) {
+        DesiredState previousState = getAppliedState();
+        delivery.run();
+        reportHeldCurtailment(region, previousState, redirectedMillis);
+        if (!isRecordedAsOnline && !getAppliedState().equals(previousState)) {
+            // The checkers take an applied command as proof of a working link.
+            recordRow(DeviceLogKind.LINK_DOWN, null, 0);
+        }
+        scheduleWakeUp();
     }
 
     @Override
@@ -297,7 +322,7 @@ final class SimulatedHome extends HomeHardware {
         };
     }
 
-    private void scheduleWakeUp() {
+    void scheduleWakeUp() {
         long deadlineMillis = agent == null ? Long.MAX_VALUE : agent.getNextDeadlineMillis();
         if (deadlineMillis == Long.MAX_VALUE) {
             return;
@@ -331,7 +356,7 @@ final class SimulatedHome extends HomeHardware {
         }
     }
 
-    private long getDeviceMillis() {
+    long getDeviceMillis() {
         return clock.toDeviceMillis(context.getNowMicros());
     }
 }

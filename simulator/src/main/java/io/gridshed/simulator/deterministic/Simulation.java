@@ -44,6 +44,7 @@ public final class Simulation {
     private final HomeNetwork homeNetwork;
     private final SimulatedCluster cluster;
     private final SimulatedOperator operator;
+    private final SimulatedConnectors connectors;
     private final Map<Promise, Long> caseCounts = new EnumMap<>(Promise.class);
 
     private Simulation(long seed, Path root, @Nullable Consumer<String> traceOutput) throws IOException {
@@ -51,7 +52,7 @@ public final class Simulation {
         var queue = new EventQueue();
         var random = new SeededRandom(seed);
         var observer = new RunObserver(queue, traceOutput);
-        SimulationParameters parameters = SimulationParameters.drawParameters(random);
+        SimulationParameters parameters = SimulationParameters.drawParameters(seed, random);
         observer.writeTrace(parameters::toString);
         context = new SimulationContext(
                 parameters,
@@ -63,6 +64,7 @@ public final class Simulation {
         homeNetwork = new HomeNetwork(context);
         cluster = new SimulatedCluster(context, root, homeNetwork);
         operator = new SimulatedOperator(context, cluster);
+        connectors = new SimulatedConnectors(context, cluster);
     }
 
     /** @param traceOutput receives one line per fault, request, commit and device message, unless it is null */
@@ -96,20 +98,24 @@ public final class Simulation {
         var dependencies = new RequestSource.Dependencies(
                 context, cluster, operator, context.random().shuffleItems(homes), new ArrayList<>());
         var workload = new Workload(dependencies);
-        homesByRegion.forEach(workload.registry::enrollDevices);
+        var equipment = new EquipmentRequests(dependencies);
+        homesByRegion.forEach((region, regionHomes) ->
+                workload.registry.enrollDevices(region, regionHomes, equipment.createEquipment(connectors, region)));
+        equipment.startRequests();
+        connectors.startFaults();
         var homeFaults = new HomeFaults(context, homes);
         var serverFaults = new ServerFaults(context, cluster, homeFaults);
         workload.startRequests(homeFaults, serverFaults);
         homeFaults.startFaults();
         serverFaults.startFaults();
-        new ObservationChecker(context, cluster, homes).startChecks();
+        new ObservationChecker(context, cluster, homes, equipment.getEquipment()).startChecks();
         new DeviceStatusChecker(context, cluster, homes).startChecks();
         var periods = new PeriodChecker(context, cluster, homes);
         periods.startSampling();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");
-        var checker = new ConvergenceChecker(context, cluster, operator, homes);
+        var checker = new ConvergenceChecker(context, cluster, operator, homes, equipment.getEquipment());
         boolean isConverged = awaitCompletion(checker::findUnfinishedWork);
         var recorder = new FinalStateRecorder(context, cluster, homes);
         recorder.recordReadings();
@@ -165,6 +171,9 @@ public final class Simulation {
                     requireNonNull(cluster.getNodeLists().get(region)));
             homes.add(new SimulatedHome(
                     context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random)));
+            if (context.parameters().hasConnectors() && index % 2 == 0) {
+                homes.getLast().enableRelay(connectors);
+            }
             homes.getLast().bootDevice();
         }
         return homes;

@@ -16,6 +16,7 @@ import java.util.List;
  * @param resultDelaySeconds the time from an event's window to its first result version, and between versions
  * @param hasOneBusyDevice whether most requests for devices name the same one
  * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
+ * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
  */
 record SimulationParameters(
         int deviceCount,
@@ -36,10 +37,11 @@ record SimulationParameters(
         double senderPauseProbability,
         int resultDelaySeconds,
         boolean hasOneBusyDevice,
-        boolean answersPendingEarly) {
+        boolean answersPendingEarly,
+        boolean hasConnectors) {
     static final int READING_INTERVAL_SECONDS = 60;
 
-    static SimulationParameters drawParameters(SeededRandom random) {
+    static SimulationParameters drawParameters(long seed, SeededRandom random) {
         // A long run outlasts a lease. Its occurrences are rarer, to keep its cost down.
         boolean isLong = random.drawBoolean(0.04);
         long gapUnitMicros = (isLong ? 5 : 1) * EventQueue.SECOND;
@@ -62,7 +64,8 @@ record SimulationParameters(
                 random.drawRate(0.2),
                 random.nextInt(5, 60),
                 random.drawBoolean(0.3),
-                random.drawBoolean(0.3));
+                random.drawBoolean(0.3),
+                seed % 8 == 3);
     }
 
     /** A cell of six voters has three zones, and the center then has a node in each. */
