@@ -45,6 +45,12 @@ which can only delay or repeat a push.
 A request's entry lists its devices, which limited it to 40,000. A move by label commits one part per 40,000 device indexes, each under a key of its range. Parts of 40,000 selected devices
 would be fewer, but a removal between two attempts would shift their boundaries, and a repeated request would skip a device.
 
+## On real processes
+
+One run with 60,000 devices, three nodes per site and a load average of 100 to 250 on 32 cores. During an event we replaced two of the region's three nodes and one of the center's, from a second
+directory whose file no old node could read, and then added a region. Each new node was ready 29 to 50 s after `add-node`, its JVM's start included. The history had no violation.
+One round measured 6.75 MW against a true 7.98, just after a replaced node had exited; the others were within 3%. The cancel took 7.1 s (p95), which we did not trace.
+
 ## Changed tests
 
 `NodeContextTest` expected a node to follow an edit of its file. `TopologyEndToEndTest` instead restores a region at a new address, and requires the running center to reach it.

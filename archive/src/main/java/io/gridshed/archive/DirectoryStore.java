@@ -81,7 +81,7 @@ public record DirectoryStore(Path root) implements ObjectStore {
 
     /** Deletes what crashed writers have left beside {@code newFile}, by the file system's own clock. */
     private static void deleteAbandonedFiles(Path newFile) throws IOException {
-        long limitMillis = Files.getLastModifiedTime(newFile).toMillis() - MAX_TEMPORARY_FILE_AGE.toMillis();
+        long limitMillis = newFile.toFile().lastModified() - MAX_TEMPORARY_FILE_AGE.toMillis();
         for (Path file : MoreFiles.listFiles(newFile.resolveSibling("."))) {
             if (file.toFile().lastModified() < limitMillis) {
                 Files.deleteIfExists(file);
