@@ -11,9 +11,11 @@ import io.gridshed.center.reconciliation.Reconciler;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
+import io.gridshed.center.routes.TelemetryRoutes;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.ConnectorService;
 import io.gridshed.center.service.RegionService;
+import io.gridshed.center.service.TelemetrySampler;
 import io.gridshed.center.service.TopologyService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
@@ -98,6 +100,9 @@ public final class CenterNode {
                 OpenAdr.startOpenAdr(context, settings, replica, links, services.tokens(), results::getVersions);
         closer.register(openAdr::close);
         routes.addAll(openAdr.getRoutes());
+        routes.addAll(
+                new TelemetryRoutes(context, new TelemetrySampler(links, clock), services.tokens()::isTokenRevoked)
+                        .createRoutes());
         routes.addAll(new CenterReadings(
                         context,
                         () -> replica.readCurrentState(CenterState::getDirectory),

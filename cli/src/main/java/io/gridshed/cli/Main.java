@@ -26,6 +26,7 @@ import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
+import io.gridshed.cli.region.TelemetryCommand;
 import io.gridshed.cli.results.ResultsCommand;
 import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
@@ -77,6 +78,7 @@ public final class Main {
             ProgramCommand.class,
             MappingCommand.class,
             RegionCommand.class,
+            TelemetryCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             ResultsCommand.class,

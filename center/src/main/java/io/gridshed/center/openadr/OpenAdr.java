@@ -7,6 +7,7 @@ import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.service.EventQuoter;
+import io.gridshed.center.service.TelemetrySampler;
 import io.gridshed.center.service.TokenService;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.server.http.Route;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class OpenAdr implements AutoCloseable {
     private final ObjectStore store;
     private final EventDispatcher dispatcher;
     private final ResultReports resultReports;
+    private final TelemetryReports telemetryReports;
     private final List<Route> routes = new ArrayList<>();
     private final List<VtnClient> clients = new ArrayList<>();
     private final TaskRunner tasks;
@@ -46,6 +49,7 @@ public final class OpenAdr implements AutoCloseable {
             NodeContext context,
             CenterReplica replica,
             EventQuoter quoter,
+            RegionLinks links,
             Function<String, List<ResultVersion>> getVersions) {
         this.context = context;
         this.replica = replica;
@@ -53,6 +57,8 @@ public final class OpenAdr implements AutoCloseable {
         store = new ObjectStore(replica);
         dispatcher = new EventDispatcher(settings, replica, store, quoter);
         resultReports = new ResultReports(settings.clientName(), getVersions);
+        telemetryReports = new TelemetryReports(
+                settings.clientName(), new TelemetrySampler(links, replica.getTimeSource()), dispatcher);
         tasks = context.createTaskRunner();
     }
 
@@ -65,7 +71,7 @@ public final class OpenAdr implements AutoCloseable {
             TokenService tokens,
             Function<String, List<ResultVersion>> getVersions) {
         var openAdr = new OpenAdr(
-                context, replica, new EventQuoter(context::config, centerSettings, replica, links), getVersions);
+                context, replica, new EventQuoter(context::config, centerSettings, replica, links), links, getVersions);
         try {
             openAdr.startParts(centerSettings.deliveryTimeout(), tokens);
         } catch (RuntimeException e) {
@@ -87,7 +93,8 @@ public final class OpenAdr implements AutoCloseable {
 
     private void startParts(Duration deliveryTimeout, TokenService tokens) {
         var events = new ServedEvents(replica, store, dispatcher, deliveryTimeout);
-        routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports)).createRoutes());
+        routes.addAll(new OpenAdrRoutes(store, events, new ServedReports(store, resultReports, telemetryReports))
+                .createRoutes());
         routes.addAll(new TokenEndpoint(context, tokens::isTokenRevokedAfterBarrier).createRoutes());
 
         if (settings.servers().isEmpty()) {
@@ -104,7 +111,7 @@ public final class OpenAdr implements AutoCloseable {
         var failureCount = requireNonNull(
                 context.metrics().gauge(REFUSED_EVENTS_METRIC, Tags.of("server", name), new AtomicInteger()));
         var lastPollNanos = new AtomicLong(context.timeSource().getMonotonicNanos());
-        scheduleTask("poll", name, server.pollInterval(), () -> {
+        scheduleTask("poll", name, server::pollInterval, () -> {
             try {
                 poller.pollEvents(() -> lastPollNanos.set(context.timeSource().getMonotonicNanos()));
             } finally {
@@ -112,7 +119,7 @@ public final class OpenAdr implements AutoCloseable {
             }
         });
         VtnClient cancelClient = createClient(server);
-        scheduleTask("cancels", name, server.pollInterval(), () -> {
+        scheduleTask("cancels", name, server::pollInterval, () -> {
             // A list that is slow, too long or defective must not hold up a cancel.
             long elapsedNanos = context.timeSource().getMonotonicNanos() - lastPollNanos.get();
             if (elapsedNanos > server.pollInterval().multipliedBy(2).toNanos()) {
@@ -120,7 +127,9 @@ public final class OpenAdr implements AutoCloseable {
             }
         });
         var sender = new ReportSender(name, createClient(server), store, resultReports, replica.getTimeSource());
-        scheduleTask("reports", name, server.pollInterval(), sender::sendReports);
+        scheduleTask("reports", name, server::pollInterval, sender::sendReports);
+        var telemetry = new TelemetrySender(name, createClient(server), store, telemetryReports);
+        scheduleTask("telemetry", name, telemetry::getSampleDelay, telemetry::sendReports);
     }
 
     private VtnClient createClient(ServerSettings server) {
@@ -129,7 +138,7 @@ public final class OpenAdr implements AutoCloseable {
     }
 
     /** Runs {@code task} while this node leads, and logs a server's failure only when it differs from the last. */
-    private void scheduleTask(String name, String serverName, Duration interval, TaskRunner.Task task) {
+    private void scheduleTask(String name, String serverName, Supplier<Duration> getInterval, TaskRunner.Task task) {
         Tags tags = Tags.of("task", name, "server", serverName);
         Counter successCount = context.metrics().counter(RUNS_METRIC, tags.and("result", "success"));
         Counter failureCount = context.metrics().counter(RUNS_METRIC, tags.and("result", "failure"));
@@ -157,6 +166,6 @@ public final class OpenAdr implements AutoCloseable {
                 }
             }
         };
-        tasks.repeatTask("openadr-" + name, interval, run);
+        tasks.repeatTask("openadr-" + name, getInterval, run);
     }
 }

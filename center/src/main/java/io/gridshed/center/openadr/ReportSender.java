@@ -1,7 +1,6 @@
 package io.gridshed.center.openadr;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.ImmutableMultimap;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.time.TimeSource;
 import java.io.IOException;
@@ -70,13 +69,7 @@ final class ReportSender {
 
     /** OpenADR has no idempotency key, so this first looks for a report whose response was lost or whose sender failed. */
     private void sendReport(OpenAdrObject event, OpenAdrObject report) throws IOException {
-        boolean exists = client
-                .listObjects(
-                        "/reports",
-                        ImmutableMultimap.of("eventID", report.getParentId(), "clientName", report.getName()))
-                .values()
-                .stream()
-                .anyMatch(posted -> posted.path("reportName").asText().equals(report.getId()));
+        boolean exists = client.findReportId(report).isPresent();
         OpenAdrObject announced = exists ? event : announcePost(event, report.getId());
         Optional<String> rejection = exists
                 ? Optional.empty()

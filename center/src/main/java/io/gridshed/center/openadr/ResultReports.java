@@ -1,5 +1,7 @@
 package io.gridshed.center.openadr;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
@@ -74,16 +76,23 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
         }
         var resource =
                 new ReportResource("AGGREGATED_REPORT", getWindow(version), List.of(new Interval(0, null, payloads)));
+        long publishedMillis = manifest.publishedAt().toEpochMilli();
+        return createObject(
+                new Report(eventId, clientName, name, List.of(descriptor), List.of(resource)),
+                publishedMillis,
+                publishedMillis);
+    }
+
+    static OpenAdrObject createObject(Report report, long createdMillis, long modifiedMillis) {
         return OpenAdrObject.newBuilder()
-                .setId(name)
+                .setId(requireNonNull(report.reportName()))
                 .setType(OpenAdrObject.Type.TYPE_REPORT)
-                .setDocument(Documents.formatDocument(
-                        new Report(eventId, clientName, name, List.of(descriptor), List.of(resource))))
-                .setCreatedMillis(manifest.publishedAt().toEpochMilli())
-                .setModifiedMillis(manifest.publishedAt().toEpochMilli())
-                .setName(clientName)
-                .setClientId(clientName)
-                .setParentId(eventId)
+                .setDocument(Documents.formatDocument(report))
+                .setCreatedMillis(createdMillis)
+                .setModifiedMillis(modifiedMillis)
+                .setName(report.clientName())
+                .setClientId(report.clientName())
+                .setParentId(report.eventId())
                 .build();
     }
 
@@ -111,7 +120,7 @@ record ResultReports(String clientName, Function<String, List<ResultVersion>> ge
         return lostPeriod == null ? manifest.parameters().windowStart() : lostPeriod.start();
     }
 
-    private static ValuesMap createPayload(String type, Object value) {
+    static ValuesMap createPayload(String type, Object value) {
         return new ValuesMap(type, List.of(Mappers.JSON.<JsonNode>valueToTree(value)));
     }
 }

@@ -15,14 +15,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The center's own reports on the events that it serves, and the reports that clients post. Thread-safe. */
-record ServedReports(ObjectStore store, ResultReports resultReports) {
+record ServedReports(ObjectStore store, ResultReports resultReports, TelemetryReports telemetryReports) {
     /** Returns the reports on the served events that satisfy {@code eventFilter}, deleted ones too, oldest first. */
     Stream<OpenAdrObject> streamReports(Predicate<OpenAdrObject> eventFilter) {
         Map<String, OpenAdrObject> events = store.streamEvents()
                 .filter(event -> !event.hasOrigin() && eventFilter.test(event))
                 .collect(Collectors.toMap(OpenAdrObject::getId, event -> event));
         return Stream.concat(
-                        events.values().stream().flatMap(event -> resultReports.listReports(event).stream()),
+                        events.values().stream()
+                                .flatMap(event -> Stream.concat(
+                                        resultReports.listReports(event).stream(),
+                                        telemetryReports.findReport(event).stream())),
                         store.listObjects(OpenAdrObject.Type.TYPE_REPORT).stream()
                                 .filter(report -> events.containsKey(report.getParentId())))
                 .sorted(Comparator.comparingLong(OpenAdrObject::getCreatedMillis)

@@ -3,11 +3,13 @@ package io.gridshed.center.openadr;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import io.gridshed.center.openadr.OpenAdrSettings.ServerSettings;
 import io.gridshed.client.http.HttpClients;
 import io.gridshed.client.http.MediaTypes;
+import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.server.openadr.Forms;
 import io.gridshed.server.openadr.OpenAdrJson;
 import java.io.IOException;
@@ -136,6 +138,23 @@ final class VtnClient implements AutoCloseable {
     Optional<JsonNode> fetchEvent(String eventId) throws IOException {
         TextResponse response = sendAuthorized(createRequest("/events/" + eventId), /* mayBeForbidden= */ false);
         return response.statusCode() == 404 ? Optional.empty() : Optional.of(parseResponse(response));
+    }
+
+    /** Returns the server's identifier of the report whose {@code reportName} is the identifier of {@code report}. */
+    Optional<String> findReportId(OpenAdrObject report) throws IOException {
+        return listObjects(
+                        "/reports",
+                        ImmutableMultimap.of("eventID", report.getParentId(), "clientName", report.getName()))
+                .entrySet()
+                .stream()
+                .filter(posted -> posted.getValue().path("reportName").asText().equals(report.getId()))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    void replaceReport(String reportId, String document) throws IOException {
+        parseResponse(sendAuthorized(
+                createRequest("/reports/" + reportId).put(createReportBody(document)), /* mayBeForbidden= */ false));
     }
 
     /** Returns the server's answer if it rejects the report in a way that a repetition would not change. */

@@ -71,6 +71,10 @@ public abstract class OperatorCommand implements Callable<Integer> {
         }
     }
 
+    protected final boolean isJsonOutput() {
+        return isJson;
+    }
+
     protected final LocalTimes getTimes() {
         return requireNonNull(times);
     }

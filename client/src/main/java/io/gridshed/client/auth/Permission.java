@@ -10,6 +10,8 @@ public enum Permission {
     READ_SESSION,
     /** Metrics, and the state of nodes and regions. */
     READ_MONITORING,
+    /** The load, shed and available MW of each region. */
+    READ_TELEMETRY,
     /** Events, programs and the totals of results. */
     READ_EVENTS,
     PREVIEW_EVENTS,

@@ -10,7 +10,9 @@ public enum Role {
     /** The role of an OpenADR access token that has only read scopes. */
     OPENADR_READER(Permission.READ_OPENADR),
     OPENADR(Permission.READ_OPENADR, Permission.WRITE_OPENADR),
+    TELEMETRY(Permission.READ_TELEMETRY),
     VIEWER(
+            Permission.READ_TELEMETRY,
             Permission.READ_MONITORING,
             Permission.READ_EVENTS,
             Permission.PREVIEW_EVENTS,
@@ -18,6 +20,7 @@ public enum Role {
             Permission.READ_AUDIT_LOG,
             Permission.READ_OPENADR),
     DISPATCHER(
+            Permission.READ_TELEMETRY,
             Permission.READ_MONITORING,
             Permission.READ_EVENTS,
             Permission.PREVIEW_EVENTS,

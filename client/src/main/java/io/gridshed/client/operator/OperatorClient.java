@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A client of the operator API that fails over between the nodes of one site. Thread-safe; every call blocks.
@@ -37,10 +38,10 @@ public final class OperatorClient implements AutoCloseable {
 
     public static final String CREDENTIAL_EXPORTS_PATH = "/v1/credential-exports";
 
-    private static final ObjectReader READER =
-            Mappers.JSON.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    static final ObjectReader READER = Mappers.JSON.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private final ApiTransport transport;
+    private final Supplier<List<OperatorClient>> nodeClientFactory;
 
     /** Receives one change of a round. */
     @FunctionalInterface
@@ -51,6 +52,14 @@ public final class OperatorClient implements AutoCloseable {
     /** @param retryTimeout how long a request is repeated while no node can answer; zero tries each node once */
     public OperatorClient(List<URI> nodes, Path authorityFile, String token, Duration retryTimeout) {
         transport = new ApiTransport(nodes, authorityFile, token, retryTimeout);
+        nodeClientFactory = () -> nodes.stream()
+                .map(node -> new OperatorClient(List.of(node), authorityFile, token, Duration.ZERO))
+                .toList();
+    }
+
+    /** Returns a client without failover for each node. The caller closes them. */
+    List<OperatorClient> createNodeClients() {
+        return nodeClientFactory.get();
     }
 
     /** Connects to the nodes of {@code site} as the cluster's first administrator. */

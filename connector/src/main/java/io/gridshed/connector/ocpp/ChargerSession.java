@@ -22,6 +22,9 @@ public final class ChargerSession {
     private static final long POLL_INTERVAL_MILLIS = 25_000;
     private static final long FAST_POLL_INTERVAL_MILLIS = 5000;
 
+    /** How long samples are frequent after a limit has changed. A vehicle follows within about 10 s. */
+    private static final long RESPONSE_DURATION_MILLIS = 12_000;
+
     private record DeferredResult(OcppMessage.CallResult result, long deadlineMillis) {}
 
     private final OcppContext context;
@@ -38,6 +41,8 @@ public final class ChargerSession {
     private final ArrayDeque<DeferredResult> deferredResults = new ArrayDeque<>();
     private long firstCallMillis;
     private long lastPollMillis;
+    private long responseEndMillis;
+    private int polledLimitWatts = Integer.MAX_VALUE;
     private boolean isHeartbeatDue;
     private boolean isReachable = true;
     private boolean isRemoved;
@@ -113,7 +118,7 @@ public final class ChargerSession {
                 && !reconciler.trySendDirective(nowMillis)
                 && !setup.trySendStep(calls)
                 && !reconciler.trySendResume(outlet.getSuspendedSinceMillis(), nowMillis)) {
-            pollCharger();
+            pollCharger(nowMillis);
         }
     }
 
@@ -198,8 +203,18 @@ public final class ChargerSession {
     }
 
     /** Asks for a sample if none has come. That also detects a dead connection. */
-    private void pollCharger() {
-        boolean isUrgent = reconciler.isProbing() || (!clock.isVerified() && !clock.hasVerificationTimedOut());
+    private void pollCharger(long nowMillis) {
+        int limitWatts = curtailments.findActiveProfile(nowMillis) instanceof ChargingProfile profile
+                ? profile.limitWatts()
+                : Integer.MAX_VALUE;
+        if (limitWatts != polledLimitWatts) {
+            polledLimitWatts = limitWatts;
+            responseEndMillis = nowMillis + RESPONSE_DURATION_MILLIS;
+            lastPollMillis = runtime.getMonotonicMillis();
+        }
+        boolean isUrgent = nowMillis < responseEndMillis
+                || reconciler.isProbing()
+                || (!clock.isVerified() && !clock.hasVerificationTimedOut());
         if (isHeartbeatDue) {
             // The result of a Heartbeat sets the charger's clock.
             isHeartbeatDue = false;

@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.proto.EventSpec;
 
 /** Answers the center's quotes and previews. */
@@ -12,5 +13,15 @@ public interface CapacityQuoter {
     /** Returns, without computing, the last quote for an emergency of the whole region. It has no capacity if there is none. */
     default CapacityQuote getStandingQuote() {
         return CapacityQuote.getDefaultInstance();
+    }
+
+    /** Returns the standing quote's capacity with its time. */
+    default TelemetryValue getAvailablePower() {
+        return TelemetryValue.getDefaultInstance();
+    }
+
+    /** Returns the sum of the events' last measurements. */
+    default TelemetryValue getShedPower() {
+        return TelemetryValue.getDefaultInstance();
     }
 }

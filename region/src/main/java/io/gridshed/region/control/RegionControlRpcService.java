@@ -82,6 +82,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             }
             return statusReader.getRegionStatus().toBuilder()
                     .setStandingQuote(quoter.getStandingQuote())
+                    .setAvailable(quoter.getAvailablePower())
+                    .setShed(quoter.getShedPower())
                     .build();
         });
     }

@@ -5,11 +5,13 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.DispatchWarmUp;
 import io.gridshed.core.dispatch.ObservedPresence;
 import io.gridshed.core.dispatch.ReboundMeter;
+import io.gridshed.core.dispatch.RegionShed;
 import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.proto.ConfirmationsEntry;
@@ -64,6 +66,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     /** The events whose last round threw an exception less than {@link #FAILURE_BACKOFF} ago. */
     private final Set<String> failedEventIds = ConcurrentHashMap.newKeySet();
 
+    private volatile TelemetryValue availablePower = TelemetryValue.getDefaultInstance();
     private int warmedDeviceCount;
     private int dryRunCandidateCount;
 
@@ -142,6 +145,16 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
                 .setCapacityWatts(quote.getCapacityWatts())
                 .setUnreportedRatedWatts(quote.getUnreportedRatedWatts())
                 .build();
+    }
+
+    @Override
+    public TelemetryValue getAvailablePower() {
+        return availablePower;
+    }
+
+    @Override
+    public TelemetryValue getShedPower() {
+        return RegionShed.sumEvents(control.getState().getEvents(), control.getRegionTimeMillis(), settings);
     }
 
     @Override
@@ -224,11 +237,21 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Identity shows a new quote, even with equal figures.
     private void refreshSurvey() throws InterruptedException {
         while (!control.isClockValid()) {
             runtime.getWaiter().sleepFor(POLL_INTERVAL);
         }
+        CapacityQuote previousQuote = planner.getStandingQuote();
         int deviceCount = Math.min(MAX_WARM_UP_DEVICE_COUNT, planner.refreshSurvey(control.getRegionTimeMillis()));
+        CapacityQuote quote = planner.getStandingQuote();
+        if (quote != previousQuote) {
+            availablePower = TelemetryValue.newBuilder()
+                    .setWatts(quote.getCapacityWatts())
+                    .setTimeMillis(control.getRegionTimeMillis())
+                    .setIsUncertain(quote.getUnreportedRatedWatts() > 0)
+                    .build();
+        }
         if (deviceCount > 2 * warmedDeviceCount && runtime.shouldWarmUp()) {
             warmedDeviceCount = deviceCount;
             DispatchWarmUp.runEvents(settings, deviceCount, control.getRegionTimeMillis());

@@ -9,6 +9,10 @@ public interface Exchange {
     @Nullable
     String findHeader(String name);
 
+    default boolean isHeadRequest() {
+        return false;
+    }
+
     String getPathParameter(String name);
 
     List<String> getQueryParameters(String name);

@@ -17,6 +17,11 @@ record JavalinExchange(Context context) implements Exchange {
     }
 
     @Override
+    public boolean isHeadRequest() {
+        return context.req().getMethod().equals("HEAD");
+    }
+
+    @Override
     public String getPathParameter(String name) {
         return context.pathParam(name);
     }

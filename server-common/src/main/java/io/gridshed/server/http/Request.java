@@ -122,6 +122,10 @@ public final class Request {
         return Optional.ofNullable(exchange.findHeader(name));
     }
 
+    public boolean isHeadRequest() {
+        return exchange.isHeadRequest();
+    }
+
     public void setResponseHeader(String name, String value) {
         exchange.setResponseHeader(name, value);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the previews, reads and exports that one node runs at once, so that they leave threads, connections and CPU time
- * for changes. Changes, health checks and metrics are never queued here.
+ * for changes. Changes, health checks, metrics and telemetry are never queued here.
  *
  * <p>While the node lacks CPU time, a sixteenth of each limit applies, and nothing waits.
  */
@@ -42,6 +42,7 @@ final class RequestAdmission {
         }
         if (permission == null
                 || permission == Permission.READ_MONITORING
+                || permission == Permission.READ_TELEMETRY
                 || !route.method().equals("GET")) {
             return null;
         }

@@ -1,0 +1,52 @@
+package io.gridshed.core.dispatch;
+
+import static io.gridshed.core.dispatch.PlannerFixture.RATED_WATTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.gridshed.core.observation.proto.TelemetryValue;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.protocol.message.DeviceType;
+import org.junit.jupiter.api.Test;
+
+class RegionShedTest {
+    private static final int DEVICE_COUNT = 100;
+    private final PlannerFixture region = new PlannerFixture();
+
+    @Test
+    void isZeroOnlyWhileNoEventAffectsTheLoad() {
+        region.enrollDevices(
+                DEVICE_COUNT,
+                (device, _) -> device.setProgram("summer").setDeviceType(DeviceType.EV_CHARGER.ordinal()));
+        region.advanceRound(DEVICE_COUNT);
+        assertThat(findShedWatts()).isZero();
+        EventSpec.Builder spec = region.createSpec("E1", 20, 50);
+        region.dispatchEvent(spec);
+        assertThat(findShedWatts()).isNull();
+        for (int round = 0; round < 6; round++) {
+            region.advanceRound(DEVICE_COUNT);
+            region.runRound("E1");
+        }
+        assertThat(findShedWatts()).isCloseTo(20.0 * RATED_WATTS, within(1.0));
+
+        region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
+        assertThat(findShedWatts()).isNull();
+        RegionEvent cancelled = region.state.findEvent("E1").orElseThrow();
+        region.advanceRound(DEVICE_COUNT);
+        cancelled.selectedDevices().forEach((int deviceIndex) -> region.reportPower(deviceIndex, RATED_WATTS + 500));
+        region.applyRound(region.planner.measureRebound(cancelled, region.nowMillis));
+        assertThat(findShedWatts()).isEqualTo(-20 * 500.0);
+
+        region.nowMillis += 40_000;
+        assertThat(findShedWatts()).isNull();
+        region.nowMillis += 3_600_000;
+        assertThat(findShedWatts()).isZero();
+    }
+
+    private Double findShedWatts() {
+        TelemetryValue shed =
+                RegionShed.sumEvents(region.state.getEvents(), region.nowMillis, DispatchSettings.DEFAULT);
+        return shed.hasWatts() ? shed.getWatts() : null;
+    }
+}
