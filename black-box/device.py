@@ -40,7 +40,7 @@ class Device(ABC):
     def __init__(self, cluster: Cluster, device_id: str, key: str, bootstrap_nodes: str) -> None:
         self.cluster, self.device_id, self.key, self.key_generation = cluster, device_id, key, 0
         self.bootstrap_nodes = self.nodes = parse_nodes(bootstrap_nodes)
-        self.sequence_number, self.has_ended = (0, 0), False
+        self.sequence_number, self.has_ended, self.is_interrupted = (0, 0), False, False
         self.is_online, self.is_uploading, self.is_opted_out, self.opt_out_counter = True, True, False, 0
         # The region time of the last sync, and the monotonic times of its request and its reply.
         self.clock: tuple[int, float, float] | None = None
@@ -109,6 +109,7 @@ class Device(ABC):
         self.record_entry("link", is_online=is_online)
 
     def reboot_device(self) -> None:
+        self.is_interrupted |= self.is_curtailing
         self.end_curtailment()
         self.clock, self.nodes, self.boot_time, self.next_sync_time = None, self.bootstrap_nodes, time.time(), 0
         self.record_entry("reboot")
@@ -182,6 +183,7 @@ class Device(ABC):
             is_resumption=is_resumption,
         )
         was_curtailing = self.is_curtailing
+        self.is_interrupted &= bool(command.get("start_by_ms")) and not is_resumption
         if is_curtailment:
             if self.held_command and self.held_command["event_id"] != command["event_id"]:
                 self.end_curtailment()
@@ -199,7 +201,7 @@ class Device(ABC):
         if command and self.clock:
             lower_ms, upper_ms = self.get_time_bounds()
             is_too_late = not (was_curtailing or self.is_curtailing) and 0 < command.get("start_by_ms", 0) <= upper_ms
-            if upper_ms >= self.end_ms or is_too_late:
+            if upper_ms >= self.end_ms or is_too_late or self.is_interrupted:
                 self.has_ended = True
                 self.end_curtailment()
             elif not self.is_curtailing and lower_ms >= command["not_before_ms"]:

@@ -65,6 +65,7 @@ class Heater:
         self.clock_sample: tuple[int, int, int] | None = None
         self.curtailment: Message | None = None
         self.is_curtailing = False
+        self.was_interrupted = not self.state.has_ended
         self.metered_until_ms = get_uptime_ms()
         self.interval_start_ms: int | None = None
         self.interval_start_energy_j: float | None = None
@@ -98,6 +99,10 @@ class Heater:
             return False
         if not is_release and self.get_time_bounds()[1] >= command["deliver_by_ms"]:
             return True
+        if self.was_interrupted and sequence > stored and command.get("start_by_ms"):
+            command = {**command, "expires_at_ms": 0}
+        else:
+            self.was_interrupted = False
         self.state.epoch, self.state.index = sequence
         self.state.has_ended = is_release
         self.state.save_to(self.state_file)

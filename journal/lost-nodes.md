@@ -84,8 +84,15 @@ One run each, on a shared 32-core machine with a load average of 60 to 200. Time
 |---|---|---|---|---|
 | `two-nodes-lost.yaml`, on 4 cores | 18.1 s, 28.4 s; slowest 50 s | 12.1 s, 16.8 s; slowest 46 s | 0 | 9 of 9 |
 | `zone-loss.yaml`, with only 140,000 devices | 2.0 s, 2.2 s | 1.0 s, 2.6 s | 0 | 10 of 10 |
+| `zone-loss.yaml` at 2M, seed 11 | 2.9 s, 3.1 s | 14.7 s; 17.4 s for the fleet | 0 | All; margins of 0.8% of the target until the further restart |
+| The same, seed 12, beside that run | 8.7 s; 12.8 s for the fleet | 13.3 s; 15.5 s for the fleet | 0 | Margins rose to 11% while the overloaded devices were silent |
 
-In the first, the fleet connected slowly while the load average was above 300, and one node was left with 158,000 sessions instead of 96,000. We have no such run of the earlier firmware.
+Both runs at 2M miss the cancel's target of 3 s. The restarted voter needed 6 s to start and 10 s more to catch up, during which the region had no majority. The 10 s match the timeout after which
+a leader replaces a silent connection. We did not trace why devices were still slow 14 s after that.
+
+Three black-box runs of 240 s with six voters in three zones, in which whole zones were killed, paused or cut off at random, had no violation (seeds 21 to 23).
+
+In the first run of the table, the fleet connected slowly while the load average was above 300, and one node was left with 158,000 sessions instead of 96,000. We have no such run of the earlier firmware.
 
 ## Changed tests
 

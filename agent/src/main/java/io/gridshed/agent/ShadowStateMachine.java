@@ -39,9 +39,13 @@ final class ShadowStateMachine {
     private boolean isCurtailing;
     private boolean hasUnconfirmedToken;
 
+    /** Whether the last reboot may have interrupted a curtailment, which has neither resumed nor been released since. */
+    private boolean isInterrupted;
+
     ShadowStateMachine(DevicePlatform platform) {
         this.platform = platform;
         this.durable = platform.loadState();
+        isInterrupted = !durable.hasEnded() && durable.sequenceNumber().epoch() > 0;
     }
 
     DurableState getDurableState() {
@@ -75,6 +79,11 @@ final class ShadowStateMachine {
         DesiredState state = command.state();
         int order = state.sequenceNumber().compareTo(durable.sequenceNumber());
         boolean isResumption = order == 0 && state.isCurtailment() && heldCurtailment == null && !durable.hasEnded();
+        if (order >= 0
+                && state.action() instanceof Action.Release release
+                && clock.mayHaveReached(release.releaseAtMillis(), nowMillis)) {
+            isInterrupted = false;
+        }
         // A token has no event, so the command that repeats its number is the first to show whose release it was.
         if (order == 0 && isReleaseOfOtherEvent(state)) {
             dropCurtailment(nowMillis);
@@ -85,7 +94,9 @@ final class ShadowStateMachine {
         if (state.isCurtailment() && clock.mayHaveReached(command.deliverByMillis(), nowMillis)) {
             return Outcome.DISCARDED_AS_LATE;
         }
-        if (!isResumption) {
+        if (isResumption) {
+            isInterrupted = false;
+        } else {
             storeState(state.sequenceNumber(), false);
             platform.onStateApplied(nowMillis, state);
         }
@@ -131,6 +142,7 @@ final class ShadowStateMachine {
             storeState(durable.sequenceNumber(), true);
         } else if (!isCurtailing && hasStartPassed(held, nowMillis)) {
             isCurtailing = true;
+            isInterrupted = false;
             platform.startCurtailment(nowMillis, held);
         }
     }
@@ -185,7 +197,7 @@ final class ShadowStateMachine {
     }
 
     private boolean isTooLateToStart(DesiredState state, long nowMillis) {
-        return state.startByMillis() != 0 && clock.mayHaveReached(state.startByMillis(), nowMillis);
+        return state.startByMillis() != 0 && (isInterrupted || clock.mayHaveReached(state.startByMillis(), nowMillis));
     }
 
     private boolean hasStartPassed(DesiredState state, long nowMillis) {

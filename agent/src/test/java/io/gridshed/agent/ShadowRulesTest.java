@@ -271,6 +271,21 @@ class ShadowRulesTest extends AgentTestBase {
         assertThat(home.endTimes).isEmpty();
     }
 
+    @Test
+    void doesNotStartADisplacingCurtailmentAfterAReboot() {
+        connectAndCurtail();
+        home.isOnline = false;
+        home.bootDevice();
+        pushWithStartBy(network.nowMillis + 60_000);
+        network.runFor(10_000);
+
+        home.setLinkUp(true);
+        network.runFor(2000);
+
+        assertThat(hasConfirmedDesired()).isTrue();
+        assertThat(home.startTimes).hasSize(1);
+    }
+
     private void pushWithStartBy(long startByMillis) {
         region.eventId = "E2";
         region.setCurtailment();
