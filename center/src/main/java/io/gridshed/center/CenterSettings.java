@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param maxDefaultRestoreWindow caps the default restore window, which is a tenth of the event
  * @param guardCapacityFactor a target above this multiple of the quoted capacity needs confirmation
  * @param guardDuration a longer event needs confirmation
+ * @param maxRampMwPerMinute the most load that all events together may return in a minute
  */
 public record CenterSettings(
         Duration quoteTimeout,
@@ -22,7 +23,8 @@ public record CenterSettings(
         Duration rebalanceInterval,
         Duration maxDefaultRestoreWindow,
         double guardCapacityFactor,
-        Duration guardDuration) {
+        Duration guardDuration,
+        double maxRampMwPerMinute) {
     public static final CenterSettings DEFAULT = new CenterSettings(
             Duration.ofSeconds(4),
             Duration.ofSeconds(5),
@@ -30,7 +32,8 @@ public record CenterSettings(
             Duration.ofSeconds(10),
             Duration.ofMinutes(20),
             2,
-            Duration.ofHours(8));
+            Duration.ofHours(8),
+            1000);
 
     public CenterSettings {
         checkPositive("quote_timeout", quoteTimeout);
@@ -39,6 +42,10 @@ public record CenterSettings(
         checkPositive("rebalance_interval", rebalanceInterval);
         checkPositive("max_default_restore_window", maxDefaultRestoreWindow);
         checkPositive("guard_duration", guardDuration);
+        checkArgument(
+                maxRampMwPerMinute >= 0.001 && maxRampMwPerMinute <= 1e6,
+                "max_ramp_mw_per_minute=%s must be from 0.001 to 1000000",
+                maxRampMwPerMinute);
         checkArgument(guardCapacityFactor >= 1, "guard_capacity_factor=%s must be at least 1", guardCapacityFactor);
     }
 
@@ -50,7 +57,8 @@ public record CenterSettings(
                 rebalanceInterval,
                 maxDefaultRestoreWindow,
                 guardCapacityFactor,
-                guardDuration);
+                guardDuration,
+                maxRampMwPerMinute);
     }
 
     private static void checkPositive(String name, Duration value) {

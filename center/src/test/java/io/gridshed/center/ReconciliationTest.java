@@ -745,7 +745,8 @@ class ReconciliationTest {
     }
 
     private static CenterSettings createSettings(Duration timeout) {
-        return new CenterSettings(timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8));
+        return new CenterSettings(
+                timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000);
     }
 
     private static Caller createCaller(String requestId) {

@@ -96,7 +96,8 @@ final class RegistryCluster implements Closeable {
     private CenterServices createServices(CenterReplica node, Duration timeout) {
         return CenterServices.createServices(
                 context,
-                new CenterSettings(timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8)),
+                new CenterSettings(
+                        timeout, timeout, timeout, timeout, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000),
                 node,
                 new RegionLinks(context, timeout));
     }

@@ -70,7 +70,7 @@ class UncheckedClockTest {
         };
         var stateMachine = new CenterStateMachine(new ResultVersionChains());
         var replica = CenterReplica.createReplica(stateMachine, new InMemoryLog(stateMachine), clock, List.of("north"));
-        var settings = new CenterSettings(TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 2, Duration.ofHours(8));
+        var settings = new CenterSettings(TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 2, Duration.ofHours(8), 1000);
         OperatorRequest.Builder operation = OperatorRequest.newBuilder().setRequestId("create");
 
         new EventQuoter(() -> config, settings, replica, links)

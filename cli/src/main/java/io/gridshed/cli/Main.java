@@ -18,6 +18,7 @@ import io.gridshed.cli.device.HomeCommand;
 import io.gridshed.cli.device.MappingCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
+import io.gridshed.cli.event.FeederCommand;
 import io.gridshed.cli.fleet.FleetCommand;
 import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
@@ -76,6 +77,7 @@ public final class Main {
             HomeCommand.class,
             ExemptionCommand.class,
             ProgramCommand.class,
+            FeederCommand.class,
             MappingCommand.class,
             RegionCommand.class,
             TelemetryCommand.class,

@@ -37,7 +37,8 @@ final class Targets {
                 narrowValues(targets, "region:", value -> value, programScope.regions()),
                 narrowValues(targets, "substation:", value -> value, programScope.substations()),
                 narrowValues(targets, "feeder:", value -> value, programScope.feeders()),
-                narrowValues(targets, "device_type:", Targets::parseDeviceType, programScope.deviceTypes()));
+                narrowValues(targets, "device_type:", Targets::parseDeviceType, programScope.deviceTypes()),
+                programScope.programs());
     }
 
     /** Returns whether {@code target} narrows a scope by a kind that none of {@code otherTargets} has. */

@@ -59,11 +59,10 @@ final class EventDeliverer {
         DeliverEventResponse response =
                 links.getLink(delivery.region()).deliverEvent(delivery.spec(), RegionLink.CHANGE_TIMEOUT);
         RejectedChangeException.checkAccepted(delivery.region(), response.getResult());
-        EventDelivered.Builder delivered = EventDelivered.newBuilder();
+        EventDelivered.Builder delivered =
+                EventDelivered.newBuilder().setCancelHardEndMillis(response.getCancelHardEndMillis());
         if (delivery.spec().getIsCancelled()) {
-            delivered
-                    .setCancelRampMillis(delivery.spec().getCancelRampMillis())
-                    .setCancelHardEndMillis(response.getCancelHardEndMillis());
+            delivered.setCancelRampMillis(delivery.spec().getCancelRampMillis());
         }
         replica.appendEntry(CenterEntry.newBuilder()
                 .setEventDelivered(delivered

@@ -8,6 +8,7 @@ import io.gridshed.client.auth.Permission;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.ExemptionImportReport;
+import io.gridshed.client.operator.FeederLimit;
 import io.gridshed.client.operator.ImportReport;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.SavedMapping;
@@ -18,6 +19,7 @@ import java.util.List;
 final class ImportRoutes {
     private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
     private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
+    private static final long MAX_FEEDER_FILE_BYTES = 32 << 20;
 
     private ImportRoutes() {}
 
@@ -42,6 +44,17 @@ final class ImportRoutes {
                                 new Route.Content(MediaTypes.JSON_LINES, ExemptionImportReport.class),
                                 (request, output) -> services.exemptionImporter()
                                         .importExemptions(FileUpload.fromRequest(request, mappings), output)),
+                FileUpload.defineRoute(
+                                "/v1/feeders",
+                                Permission.ADMINISTER,
+                                "Set the rebound limits of feeders from a CSV file",
+                                MAX_FEEDER_FILE_BYTES)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> services.feeders().importLimits(FileUpload.fromRequest(request, mappings))),
+                Route.defineRoute("GET", "/v1/feeders", Permission.READ_EVENTS, "List the rebound limits of feeders")
+                        .respondWithPage(
+                                FeederLimit.class, request -> services.feeders().listLimits(request.getPageRequest())),
                 Route.defineRoute("PUT", "/v1/mappings/{name}", Permission.ADMINISTER, "Save a column mapping")
                         .acceptJson(ColumnMapping.class)
                         .respondWithJson(

@@ -20,6 +20,7 @@ public record CenterServices(
         ExemptionImporter exemptionImporter,
         RegistryReader registry,
         ProgramService programs,
+        FeederService feeders,
         MappingService mappings,
         TokenService tokens,
         AuditService audit,
@@ -35,6 +36,7 @@ public record CenterServices(
                 new ExemptionImporter(context, settings, replica, links),
                 new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),
+                new FeederService(settings, replica),
                 new MappingService(replica),
                 new TokenService(
                         settings, replica, new TokenAuthority(context.secrets().readTokenSecrets())),

@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.LoadReturn;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.Scope;
 import io.gridshed.client.operator.TargetStep;
@@ -21,20 +25,23 @@ import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.EventGuards;
 import io.gridshed.core.center.EventSchedules;
 import io.gridshed.core.center.EventTable;
+import io.gridshed.core.center.RampShares;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.EventRecordOrBuilder;
 import io.gridshed.core.center.proto.GuardLimits;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.Refusal;
 import io.gridshed.core.center.proto.Share;
 import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.dispatch.SupplyCurve;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.proto.EventScope;
-import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
@@ -52,7 +59,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request into an event record, and asks the regions in its scope for their capacity. */
@@ -67,6 +73,7 @@ public final class EventQuoter {
     private final CenterReplica replica;
     private final RegionLinks links;
     private final HomeSizeCache homeSizes;
+    private final ReturnQuoter returns;
 
     /** The regions that hold devices in an event's scope or, if there are none, the reason. */
     private record ScopeResolution(Set<String> regions, Optional<String> error) {}
@@ -77,6 +84,10 @@ public final class EventQuoter {
         this.settings = settings;
         this.replica = replica;
         this.links = links;
+        returns = new ReturnQuoter(
+                links,
+                getConfig.get().getSettings("dispatch", DispatchSettings.class, DispatchSettings.DEFAULT),
+                /* isPreview= */ false);
         homeSizes = new HomeSizeCache(
                 replica.getTimeSource()::getMonotonicNanos,
                 (region, scope) -> replica.readState(CenterState::getDirectory).measureHomeSizes(region, scope));
@@ -112,10 +123,12 @@ public final class EventQuoter {
         if (amend.getReplacesAllSteps()) {
             EventSchedules.setSteps(draft, amend.getStepsList(), /* hasBegun= */ false, nowMillis);
         }
-        quoteDraft(draft.build(), null, operation).ifPresent(quote -> {
-            quote.getEventBuilder().clearSteps();
-            operation.getAmendEventBuilder().setScopeQuote(quote);
-        });
+        quoteDraft(draft.build(), null, operation)
+                .map(quotes -> createCreation(draft.build(), quotes))
+                .ifPresent(quote -> {
+                    quote.getEventBuilder().clearSteps();
+                    operation.getAmendEventBuilder().setScopeQuote(quote);
+                });
     }
 
     private void quoteCreation(EventRequest request, OperatorRequest.Builder operation) {
@@ -124,16 +137,77 @@ public final class EventQuoter {
         if (error.isPresent()) {
             operation.setRefusal(RequestRunner.createRefusal(Refusal.Reason.REASON_CONFLICT, error.get()));
         } else if (!refuseUnconfirmedStart(findRequestedStart(request), request.confirm(), operation)) {
-            quoteDraft(draft, request.expectedRegions(), operation)
-                    .map(creation -> Boolean.TRUE.equals(request.confirm())
-                            ? creation
-                            : creation.setGuardLimits(getGuardLimits()))
-                    .ifPresent(operation::setCreateEvent);
+            quoteDraft(draft, request.expectedRegions(), operation).ifPresent(quotes -> {
+                EventRecord event = returns.chooseWindow(
+                        draft, computeDefaultWindowMillis(draft), quotes.byRegion(), request.restoreWindowS() != null);
+                operation.setCreateEvent(createCreation(event, quotes));
+                if (!Boolean.TRUE.equals(request.confirm())) {
+                    operation.getCreateEventBuilder().setGuardLimits(getGuardLimits());
+                    refuseUnmetLimits(event, quotes.byRegion(), operation);
+                }
+            });
         }
     }
 
-    /** Returns {@code draft} with the quotes of the regions in its scope, or makes {@code operation} a refusal. */
-    private Optional<CreateEvent.Builder> quoteDraft(
+    /** Adds the action and the limits of {@code request} to the amend in {@code operation}, with the restore window that new limits need. */
+    void prepareShapeChange(EventRecord current, AmendRequest request, OperatorRequest.Builder operation) {
+        AmendEvent.Builder amend = operation.getAmendEventBuilder();
+        EventRecord.Builder draft = returns.setShape(current.toBuilder().clearActions(), request.getLoadShape());
+        if (draft.hasActions()) {
+            amend.setActions(draft.getActions());
+        }
+        if (request.maxReboundMw() == null && request.maxRampMwPerMinute() == null) {
+            return;
+        }
+        // A running event is planned as a new one of its whole length, which ends with as much deferred energy.
+        long startMillis = amend.hasStartMillis() ? amend.getStartMillis() : current.getStartMillis();
+        long durationMillis =
+                Math.max(1, (amend.hasEndMillis() ? amend.getEndMillis() : current.getEndMillis()) - startMillis);
+        draft.setStartMillis(Math.max(replica.getEpochMillis(), startMillis));
+        draft.clearSteps()
+                .setEndMillis(draft.getStartMillis()
+                        + Math.min(
+                                durationMillis,
+                                current.getStepsCount() == 0
+                                        ? EventTable.MAX_DURATION_MILLIS
+                                        : EventSchedules.computeLongestShedMillis(current)))
+                .setTargetWatts(
+                        amend.hasTargetWatts()
+                                ? amend.getTargetWatts()
+                                : amend.getStepsList().stream()
+                                        .mapToLong(EventStep::getWatts)
+                                        .max()
+                                        .orElse(current.getTargetWatts()))
+                .setRestoreWindowMillis(amend.getRestoreWindowMillis());
+        Map<String, CapacityQuote> quotes =
+                fetchQuotes(draft.build(), current.getSharesMap().keySet()).byRegion();
+        // A region that does not answer may need the present window.
+        long minWindowMillis = quotes.size() < current.getSharesCount()
+                        || !current.getReturnLimits().hasMinWindowMillis()
+                ? current.getRestoreWindowMillis()
+                : current.getReturnLimits().getMinWindowMillis();
+        EventRecord event =
+                returns.chooseWindow(draft.build(), minWindowMillis, quotes, amend.hasRestoreWindowMillis());
+        amend.setReturnLimits(event.getReturnLimits()).setRestoreWindowMillis(event.getRestoreWindowMillis());
+        if (!Boolean.TRUE.equals(request.confirm())) {
+            refuseUnmetLimits(event, quotes, operation);
+        }
+    }
+
+    private void refuseUnmetLimits(
+            EventRecord event, Map<String, CapacityQuote> quotes, OperatorRequest.Builder operation) {
+        if (ReturnQuoter.mayHaveWarnings(event, quotes)) {
+            List<String> warnings = ReturnQuoter.listWarnings(
+                    event, ReturnQuoter.sumReturns(returns.fetchPlans(event, ReturnQuoter.splitTarget(event, quotes))));
+            if (!warnings.isEmpty()) {
+                operation.setRefusal(EventGuards.requireConfirmation(warnings, getGuardLimits())
+                        .getRefusal());
+            }
+        }
+    }
+
+    /** Returns the quotes of the regions in the scope of {@code draft}, or makes {@code operation} a refusal. */
+    private Optional<RegionLinks.Answers<CapacityQuote>> quoteDraft(
             EventRecord draft, @Nullable List<String> expectedRegions, OperatorRequest.Builder operation) {
         ScopeResolution scope = resolveScope(draft);
         if (scope.error().isPresent()) {
@@ -159,11 +233,15 @@ public final class EventQuoter {
                             .formatted(new TreeSet<>(quotes.byRegion().keySet()), expectedRegions)));
             return Optional.empty();
         }
-        return Optional.of(CreateEvent.newBuilder()
+        return Optional.of(quotes);
+    }
+
+    private static CreateEvent.Builder createCreation(EventRecord draft, RegionLinks.Answers<CapacityQuote> quotes) {
+        return CreateEvent.newBuilder()
                 .setEvent(addQuotes(draft, quotes))
                 .putAllCapacityWatts(RegionShares.computeShareWeights(draft.getTargetWatts(), quotes.byRegion()))
                 .addAllUnreachableRegions(quotes.unreachableRegions())
-                .setRequiresEveryRegion(hasLabels(draft.getScope())));
+                .setRequiresEveryRegion(hasLabels(draft.getScope()));
     }
 
     /** Returns when {@code request} asks for the first shed, or null for now. */
@@ -182,11 +260,27 @@ public final class EventQuoter {
                 .ifPresent(error -> {
                     throw new InvalidInputException(error);
                 });
-        EventSpec spec = EventTable.createSpec(draft, Share.getDefaultInstance());
-        RegionLinks.Answers<CapacityQuote> quotes = links.readRegions(scope.regions(), link -> link.fetchQuote(spec));
-        Map<String, Double> capacities = RegionShares.computeShareWeights(draft.getTargetWatts(), quotes.byRegion());
-        Map<String, Long> shares =
-                capacities.isEmpty() ? Map.of() : RegionShares.splitTarget(draft.getTargetWatts(), capacities);
+        RegionLinks.Answers<CapacityQuote> quotes = links.readRegions(
+                scope.regions(),
+                link -> link.fetchQuote(EventTable.createSpec(
+                        draft,
+                        link.getRegion(),
+                        Share.newBuilder().setWatts(draft.getTargetWatts()).build())));
+        Map<String, Long> shares = ReturnQuoter.splitTarget(draft, quotes.byRegion());
+        var previews = new ReturnQuoter(links, returns.dispatch(), /* isPreview= */ true);
+        EventRecord event = previews.chooseWindow(
+                draft, computeDefaultWindowMillis(draft), quotes.byRegion(), request.restoreWindowS() != null);
+        // Each region is asked again, because its plan depends on its share.
+        Map<String, CapacityQuote> plans = previews.fetchPlans(event, shares);
+        boolean isComplete = !plans.isEmpty() && plans.size() == shares.size();
+        LoadReturn loadReturn = isComplete ? ReturnQuoter.sumReturns(plans) : null;
+        List<String> unmetLimits = ReturnQuoter.listUnmetLimits(event, loadReturn);
+        if (!unmetLimits.isEmpty() && !Boolean.TRUE.equals(request.confirm())) {
+            throw ProblemType.CONFIRMATION_REQUIRED.createException(
+                    EventGuards.requireConfirmation(unmetLimits, getGuardLimits())
+                            .getRefusal()
+                            .getDetail());
+        }
         List<EventPreview.Region> regions = new ArrayList<>();
         quotes.byRegion()
                 .forEach((region, quote) ->
@@ -195,12 +289,12 @@ public final class EventQuoter {
         double sustainedWatts = quotes.byRegion().values().stream()
                 .mapToDouble(quote -> quote.getPlan().getSustainedCapacityWatts())
                 .sum();
-        Plan plan = fetchPlan(spec, shares);
+        Plan plan = isComplete ? sumPlans(plans) : null;
         return new EventPreview(
                 RegionViews.toMegawatts(draft.getTargetWatts()),
                 Instant.ofEpochMilli(draft.getStartMillis()),
                 Instant.ofEpochMilli(draft.getEndMillis()),
-                Instant.ofEpochMilli(EventTable.getHardEndMillis(draft)),
+                Instant.ofEpochMilli(EventTable.getHardEndMillis(event)),
                 draft.getRampInMillis() / 1000,
                 draft.getPriority(),
                 RegionViews.toMegawatts(sustainedWatts),
@@ -212,31 +306,23 @@ public final class EventQuoter {
                 RegionViews.toMegawatts(Math.max(0, draft.getTargetWatts() - sustainedWatts)),
                 plan == null ? null : plan.sustainableUntil(),
                 plan,
+                loadReturn,
                 regions.stream().mapToLong(EventPreview.Region::deviceCount).sum(),
                 regions.stream().mapToLong(EventPreview.Region::homeCount).sum(),
                 regions,
                 quotes.unreachableRegions(),
-                Stream.concat(
+                Streams.concat(
                                 findStartWarning(findRequestedStart(request)).stream(),
+                                ReturnQuoter.listWarnings(event, loadReturn).stream(),
                                 EventGuards.findWarnings(quoted, getGuardLimits()).stream())
                         .toList());
     }
 
-    /** Asks each region again, because its plan depends on its share. Returns null unless all answer. */
-    private @Nullable Plan fetchPlan(EventSpec spec, Map<String, Long> shares) {
-        List<Plan> plans = links
-                .readRegions(
-                        shares.keySet(),
-                        link -> link.fetchQuote(spec.toBuilder()
-                                .setTargetWatts(shares.getOrDefault(link.getRegion(), 0L))
-                                .build()))
-                .byRegion()
-                .values()
-                .stream()
-                .map(quote ->
-                        PlanViews.describePlan(quote.getPlan(), quote.getPlan().getTimeMillis()))
-                .toList();
-        return plans.isEmpty() || plans.size() < shares.size() ? null : PlanViews.sumPlans(plans);
+    private static Plan sumPlans(Map<String, CapacityQuote> plans) {
+        return PlanViews.sumPlans(plans.values().stream()
+                .map(CapacityQuote::getPlan)
+                .map(plan -> PlanViews.describePlan(plan, plan.getTimeMillis()))
+                .toList());
     }
 
     /** Makes {@code operation} a refusal, and returns true, if {@code start} is in the past and is not confirmed. */
@@ -323,11 +409,25 @@ public final class EventQuoter {
             EventSchedules.setSteps(draft, StepViews.parseSteps(steps), /* hasBegun= */ false, nowMillis);
         }
         Long restoreWindowS = request.restoreWindowS();
-        long defaultWindowMillis = Math.min(
-                EventSchedules.computeLongestShedMillis(draft) / 10,
-                settings.maxDefaultRestoreWindow().toMillis());
-        return draft.setRestoreWindowMillis(restoreWindowS == null ? defaultWindowMillis : restoreWindowS * 1000)
+        return returns.setShape(draft, request.getLoadShape())
+                .putAllRampShareWattsPerMinute(splitRampLimit())
+                .setRestoreWindowMillis(
+                        restoreWindowS == null ? computeDefaultWindowMillis(draft) : restoreWindowS * 1000)
                 .build();
+    }
+
+    private long computeDefaultWindowMillis(EventRecordOrBuilder event) {
+        return Math.min(
+                EventSchedules.computeLongestShedMillis(event) / 10,
+                settings.maxDefaultRestoreWindow().toMillis());
+    }
+
+    private Map<String, Long> splitRampLimit() {
+        Map<String, Double> deviceCounts =
+                replica.readState(CenterState::getDirectory).estimateDeviceCounts();
+        return RampShares.splitLimit(
+                RegionViews.toWatts(settings.maxRampMwPerMinute()),
+                Maps.toMap(getConfig.get().getRegionNames(), region -> deviceCounts.getOrDefault(region, 0.0)));
     }
 
     private static EventRecord.Builder setScope(EventRecord.Builder event, Scope scope) {
@@ -336,6 +436,7 @@ public final class EventQuoter {
                 .setScope(EventScope.newBuilder()
                         .addAllSubstations(requireNonNullElse(scope.substations(), List.of()))
                         .addAllFeeders(requireNonNullElse(scope.feeders(), List.of()))
+                        .addAllPrograms(requireNonNullElse(scope.programs(), List.of()))
                         .addAllDeviceTypes(requireNonNullElse(scope.deviceTypes(), List.<DeviceType>of()).stream()
                                 .map(DeviceType::ordinal)
                                 .distinct()
@@ -354,6 +455,11 @@ public final class EventQuoter {
                         ? draft.getNamedRegionsList()
                         : getConfig.get().getRegionNames());
         EventScope scope = draft.getScope();
+        for (String program : scope.getProgramsList()) {
+            if (!replica.readCurrentState(CenterState::getDirectory).hasProgram(program)) {
+                return new ScopeResolution(regions, Optional.of("No enrolled device has scope.programs=" + program));
+            }
+        }
         if (!hasLabels(scope)) {
             return new ScopeResolution(regions, Optional.empty());
         }
@@ -379,18 +485,16 @@ public final class EventQuoter {
 
     /** Gives an overloaded region a second timeout. */
     private RegionLinks.Answers<CapacityQuote> fetchQuotes(EventRecord draft, Set<String> regions) {
-        EventSpec spec = EventTable.createSpec(
-                draft,
-                Share.newBuilder()
-                        .setRevision(1)
-                        .setWatts(draft.getTargetWatts())
-                        .build());
+        Share share = Share.newBuilder()
+                .setRevision(1)
+                .setWatts(draft.getTargetWatts())
+                .build();
         return links.callRegions(
                 regions,
-                link -> link.fetchQuote(spec)
+                link -> link.fetchQuote(EventTable.createSpec(draft, link.getRegion(), share))
                         .exceptionallyCompose(
                                 failure -> Status.fromThrowable(failure).getCode() == Status.Code.RESOURCE_EXHAUSTED
-                                        ? link.fetchQuote(spec)
+                                        ? link.fetchQuote(EventTable.createSpec(draft, link.getRegion(), share))
                                         : CompletableFuture.failedFuture(failure)));
     }
 

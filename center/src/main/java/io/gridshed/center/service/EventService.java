@@ -16,6 +16,7 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.LoadShape;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.Scope;
@@ -112,21 +113,29 @@ public final class EventService {
                     replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
                             .ifPresent(event -> quoter.prepareScopeChange(event, scope, operation));
                 }
+                if (operation.hasAmendEvent() && !request.getLoadShape().equals(LoadShape.NONE)) {
+                    replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                            .ifPresent(event -> quoter.prepareShapeChange(event, request, operation));
+                }
             }
         }));
     }
 
     public OperationResponse cancelEvent(Caller caller, String eventId, CancelRequest request) {
         Checks.checkName("event_id", eventId);
-        CancelEvents.Builder cancel =
-                CancelEvents.newBuilder().setEventId(eventId).setRampMillis(request.getRampMillis());
+        CancelEvents.Builder cancel = CancelEvents.newBuilder()
+                .setEventId(eventId)
+                .setRampMillis(request.getRampMillis())
+                .setIsImmediate(!request.isRampLimited());
         return runRequest(
                 caller, "cancel_event", List.of(eventId, request), operation -> operation.setCancelEvents(cancel));
     }
 
     /** Cancels every event that exists when the request commits. */
     public OperationResponse cancelAllEvents(Caller caller, CancelRequest request) {
-        CancelEvents.Builder cancel = CancelEvents.newBuilder().setRampMillis(request.getRampMillis());
+        CancelEvents.Builder cancel = CancelEvents.newBuilder()
+                .setRampMillis(request.getRampMillis())
+                .setIsImmediate(!request.isRampLimited());
         return runRequest(caller, "cancel_all_events", request, operation -> operation.setCancelEvents(cancel));
     }
 

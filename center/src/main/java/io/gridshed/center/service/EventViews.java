@@ -21,6 +21,7 @@ import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.server.registry.PlanViews;
 import io.gridshed.server.registry.RegionViews;
+import io.gridshed.server.registry.ReturnViews;
 import io.gridshed.server.registry.StepViews;
 import java.time.Instant;
 import java.util.List;
@@ -60,7 +61,8 @@ final class EventViews {
                 event.getLeftOutRegionsList(),
                 List.copyOf(new TreeSet<>(Maps.filterValues(event.getSharesMap(), Share::getIsCancelledLocally)
                         .keySet())),
-                StepViews.describeSteps(event.getStepsList(), EventStep::getWatts));
+                StepViews.describeSteps(event.getStepsList(), EventStep::getWatts),
+                ReturnViews.describeShape(EventTable.createSpec(event, "", Share.getDefaultInstance())));
     }
 
     private static long getStepWatts(EventRecord event, long nowMillis) {
@@ -105,6 +107,9 @@ final class EventViews {
                 shortfallMw,
                 plan == null ? null : plan.sustainableUntil(),
                 plan,
+                ReturnViews.sumReturns(regions.stream()
+                        .flatMap(region -> Stream.ofNullable(region.loadReturn()))
+                        .toList()),
                 CommandedLoad.resolveLimitPercent(event.getCommandLimitPercent()),
                 regions.stream()
                         .flatMap(region -> region.alarms().stream())

@@ -395,7 +395,7 @@ final class TestCenter implements Closeable {
                 Reconciler.startReconciler(context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
         Duration deliveryTimeout = Duration.ofMillis(100);
         var settings = new CenterSettings(
-                TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8));
+                TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000);
         services = CenterServices.createServices(context, settings, replica, links);
         waitUntil().until(() -> services.regions().getRegionHealth("north").state() == ClusterHealth.RegionState.READY);
         OpenAdr openAdr = OpenAdr.startOpenAdr(

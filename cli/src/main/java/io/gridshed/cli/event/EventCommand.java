@@ -43,16 +43,20 @@ import picocli.CommandLine.Parameters;
             EventCommand.ListEvents.class
         })
 public final class EventCommand {
-    private static final String CONFIRM_DESCRIPTION = "Accept a target far above capacity, or a very long event.";
+    private static final String CONFIRM_DESCRIPTION =
+            "Accept a target far above capacity, a very long event, or a limit that cannot be met.";
 
     @Command(name = "preview", description = "Show the capacity, devices and hard end of an event, and create nothing.")
     static final class Preview extends OperatorCommand {
         @Mixin
         private EventOptions options = new EventOptions();
 
+        @Option(names = "--confirm", description = "Show the plan although a limit cannot be met.")
+        private boolean isConfirmed;
+
         @Override
         protected int runCommand(OperatorClient client) throws IOException {
-            EventPreview preview = client.previewEvent(options.createRequest(getTimes(), null, null, false));
+            EventPreview preview = client.previewEvent(options.createRequest(getTimes(), null, null, isConfirmed));
             printResult(preview, out -> EventText.printPreview(preview, out, getTimes()));
             return ExitStatus.SUCCESS;
         }
@@ -80,7 +84,7 @@ public final class EventCommand {
 
     @Command(
             name = "amend",
-            description = "Change the target, steps, times, scope, priority or command limit of an event.")
+            description = "Change the target, steps, times, scope, priority, action or limits of an event.")
     static final class Amend extends ChangeCommand {
         @Parameters(paramLabel = "EVENT_ID")
         private String eventId = "";
@@ -99,6 +103,9 @@ public final class EventCommand {
 
         @Mixin
         private ScopeOptions scopeOptions = new ScopeOptions();
+
+        @Mixin
+        private ShapeOptions shape = new ShapeOptions();
 
         @Option(
                 names = "--all-devices",
@@ -161,7 +168,11 @@ public final class EventCommand {
                             isConfirmed,
                             steps,
                             createScope(client),
-                            priority));
+                            priority,
+                            shape.maxReboundMw,
+                            shape.maxRampMwPerMinute,
+                            shape.setpointOffsetCelsius,
+                            shape.cyclingOffPercent));
         }
 
         private @Nullable Scope createScope(OperatorClient client) {
@@ -174,7 +185,8 @@ public final class EventCommand {
                     given.regions() == null ? present.regions() : given.regions(),
                     given.substations() == null ? present.substations() : given.substations(),
                     given.feeders() == null ? present.feeders() : given.feeders(),
-                    given.deviceTypes() == null ? present.deviceTypes() : given.deviceTypes());
+                    given.deviceTypes() == null ? present.deviceTypes() : given.deviceTypes(),
+                    given.programs() == null ? present.programs() : given.programs());
         }
     }
 
@@ -185,14 +197,17 @@ public final class EventCommand {
                 paramLabel = "DURATION",
                 converter = Converters.Seconds.class,
                 description =
-                        "Devices return over this time (default: at once). A ramp over 7 minutes is shortened to that.")
+                        "Devices return over this time (default: as fast as the ramp limit permits). A ramp over 7 minutes is shortened to that.")
         private @Nullable Long rampS;
+
+        @Option(names = "--immediate", description = "Return all load at once, whatever the ramp limit is.")
+        private boolean isImmediate;
 
         @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the audit log.")
         private @Nullable String reason;
 
         final CancelRequest createRequest() {
-            var request = new CancelRequest(rampS, reason);
+            var request = new CancelRequest(rampS, reason, isImmediate ? true : null);
             if (rampS != null && rampS > CancelRequest.MAX_EFFECTIVE_RAMP_S) {
                 getErr().printf(
                                 "gridshed: --ramp is shortened to %d s, because no lease is renewed after a cancel%n",

@@ -46,7 +46,8 @@ final class EventOptions {
             names = "--restore-window",
             paramLabel = "DURATION",
             converter = Converters.Seconds.class,
-            description = "Devices return over this time after the end (default: a tenth of the event, 20m at most).")
+            description =
+                    "Devices return over this time after the end (default: a tenth of the event, 20m at most, or what the limits need).")
     private @Nullable Long restoreWindowS;
 
     @Option(
@@ -58,6 +59,9 @@ final class EventOptions {
 
     @Mixin
     private ScopeOptions scopeOptions = new ScopeOptions();
+
+    @Mixin
+    private ShapeOptions shape = new ShapeOptions();
 
     @Option(
             names = "--priority",
@@ -92,6 +96,10 @@ final class EventOptions {
                 priority,
                 isConfirmed,
                 /* expectedRegions= */ null,
-                steps);
+                steps,
+                shape.maxReboundMw,
+                shape.maxRampMwPerMinute,
+                shape.setpointOffsetCelsius,
+                shape.cyclingOffPercent);
     }
 }

@@ -8,6 +8,7 @@ import io.gridshed.client.operator.EventAlarm;
 import io.gridshed.client.operator.EventPreview;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
+import io.gridshed.client.operator.LoadReturn;
 import io.gridshed.client.operator.Plan;
 import io.gridshed.client.operator.RegionEventStatus;
 import io.gridshed.client.operator.RoundStatus;
@@ -16,8 +17,10 @@ import io.gridshed.core.format.EnumNames;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Prints previews and event states for a terminal. */
@@ -36,7 +39,9 @@ final class EventText {
                 .addField("UNCERTAIN", preview.capacityCaveat())
                 .addField("SHORTFALL (MW)", preview.shortfallMw() > 0 ? preview.shortfallMw() : null)
                 .addField("Sustainable until", preview.sustainableUntil())
-                .addField("Peak rebound (MW)", findPeakReboundMw(preview.plan()))
+                .addField("Peak rebound (MW)", findPeakReboundMw(preview.loadReturn()))
+                .addField("Return (MW/minute)", findRampMw(preview.loadReturn()))
+                .addField("EXCEEDS", listExcesses(preview.loadReturn()))
                 .addField("Devices needed", preview.deviceCount())
                 .addField("Priority", preview.priority())
                 .addField("Ramp-in from", findRampInStart(preview.start(), preview.rampInS()))
@@ -85,7 +90,9 @@ final class EventText {
                 .addField("SHORTFALL (MW)", status.shortfallMw() > 0 ? status.shortfallMw() : null)
                 .addField("Sustainable until", status.sustainableUntil())
                 .addField("Sustainable (MW)", plan == null ? null : plan.capacityMw())
-                .addField("Peak rebound (MW)", findPeakReboundMw(plan))
+                .addField("Peak rebound (MW)", findPeakReboundMw(status.loadReturn()))
+                .addField("Return (MW/minute)", findRampMw(status.loadReturn()))
+                .addField("EXCEEDS", listExcesses(status.loadReturn()))
                 .addField("Ramp-in from", findRampInStart(event.start(), event.rampInS()))
                 .addField("Start", event.start())
                 .addField("End", event.end())
@@ -163,12 +170,28 @@ final class EventText {
         table.printTable(out, times);
     }
 
-    private static @Nullable Double findPeakReboundMw(@Nullable Plan plan) {
-        return plan == null
-                ? null
-                : plan.intervals().stream()
-                        .mapToDouble(interval -> -interval.shedMw())
-                        .reduce(0, Math::max);
+    private static @Nullable Double findPeakReboundMw(@Nullable LoadReturn loadReturn) {
+        return loadReturn == null ? null : loadReturn.peakReboundMw();
+    }
+
+    private static @Nullable Double findRampMw(@Nullable LoadReturn loadReturn) {
+        return loadReturn == null ? null : loadReturn.rampMwPerMinute();
+    }
+
+    private static List<String> listExcesses(@Nullable LoadReturn loadReturn) {
+        Map<String, Double> excessesMw = new LinkedHashMap<>();
+        if (loadReturn != null) {
+            excessesMw.put("the rebound limit", loadReturn.reboundExcessMw());
+            excessesMw.put("the ramp limit", loadReturn.rampExcessMwPerMinute());
+            excessesMw.put("the ramp limit if all leases expire", loadReturn.leaseExcessMwPerMinute());
+            loadReturn
+                    .feederExcessMw()
+                    .forEach((feeder, excessMw) -> excessesMw.put("the limit of feeder " + feeder, excessMw));
+        }
+        return excessesMw.entrySet().stream()
+                .filter(excess -> excess.getValue() > 0)
+                .map(excess -> String.format(Locale.ROOT, "%s by %.3f MW", excess.getKey(), excess.getValue()))
+                .toList();
     }
 
     private static void printSteps(@Nullable List<TargetStep> steps, PrintWriter out, LocalTimes times) {

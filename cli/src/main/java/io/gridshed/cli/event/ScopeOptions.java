@@ -28,7 +28,13 @@ final class ScopeOptions {
             description = "Only these of thermostat, water_heater, battery and ev_charger.")
     private @Nullable List<DeviceType> deviceTypes;
 
+    @Option(
+            names = "--program",
+            paramLabel = "NAME",
+            description = "Only the devices of this program. May be repeated.")
+    private @Nullable List<String> programs;
+
     Scope createScope() {
-        return new Scope(regions, substations, feeders, deviceTypes);
+        return new Scope(regions, substations, feeders, deviceTypes, programs);
     }
 }

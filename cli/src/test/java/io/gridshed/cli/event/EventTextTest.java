@@ -36,6 +36,7 @@ class EventTextTest {
                 Map.of("north", 1.0, "south", 1.0),
                 List.of(),
                 List.of(),
+                null,
                 null);
         var status = new EventStatus(
                 event,
@@ -45,6 +46,7 @@ class EventTextTest {
                 null,
                 null,
                 0,
+                null,
                 null,
                 null,
                 150,

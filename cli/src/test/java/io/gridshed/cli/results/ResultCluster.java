@@ -234,6 +234,7 @@ final class ResultCluster implements AutoCloseable {
                 Map.of(),
                 List.of(),
                 List.of(),
+                null,
                 null);
     }
 

@@ -6,17 +6,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request to cancel an event, at the center or at one region.
  *
- * @param rampS seconds over which devices return; at once if absent. A ramp over 420 s is shortened to that.
+ * @param rampS seconds over which devices return; if absent, as few as the ramp limits permit. A ramp over 420 s is shortened to that.
+ * @param immediate returns all devices at once, whatever the ramp limits are
  */
-public record CancelRequest(@Nullable Long rampS, @Nullable String reason) {
+public record CancelRequest(
+        @Nullable Long rampS,
+        @Nullable String reason,
+        @Nullable Boolean immediate) {
     public static final CancelRequest IMMEDIATE = new CancelRequest(null, null);
 
     /** No lease is renewed after a cancel, and one that is due for renewal may end this soon. */
     public static final long MAX_EFFECTIVE_RAMP_S = 420;
 
     public CancelRequest {
-        Checks.checkRange("ramp_s", rampS, 0, EventRequest.MAX_RESTORE_WINDOW_S);
+        Checks.checkRange("ramp_s", rampS, 0, EventRequest.MAX_RAMP_S);
         Checks.checkText("reason", reason);
+        Checks.checkInput(
+                !Boolean.TRUE.equals(immediate) || rampS == null || rampS == 0,
+                "Give at most one of immediate and ramp_s");
+    }
+
+    public CancelRequest(@Nullable Long rampS, @Nullable String reason) {
+        this(rampS, reason, null);
+    }
+
+    @JsonIgnore
+    public boolean isRampLimited() {
+        return !Boolean.TRUE.equals(immediate);
     }
 
     /** Returns the part of {@code rampMillis} that the devices' leases cover. */

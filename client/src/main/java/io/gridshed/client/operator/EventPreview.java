@@ -29,6 +29,7 @@ public record EventPreview(
         double shortfallMw,
         @Nullable Instant sustainableUntil,
         @Nullable Plan plan,
+        @Nullable LoadReturn loadReturn,
         long deviceCount,
         long homeCount,
         List<Region> regions,

@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.gridshed.core.center.EventTable;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param scope the whole fleet if absent
  * @param start when the target must hold; now if absent
  * @param durationS seconds from the start to the end; give either this or {@code end}
- * @param restoreWindowS seconds after the end over which devices return; by default a tenth of the event, capped
+ * @param restoreWindowS seconds after the end over which devices return; by default a tenth of the event, capped, or what the limits on the return need
  * @param rampInS seconds before a scheduled start over which the shed rises to the target; 0 if absent
  * @param priority an event displaces events of a lower priority; {@link #DEFAULT_PRIORITY} if absent
- * @param confirm accepts a target far above capacity, or a very long event
+ * @param confirm accepts a target far above capacity, a very long event, or a limit that cannot be met
  * @param expectedRegions the regions of a preview; a creation is refused if other regions would take part
  * @param steps in place of {@code targetMw} and {@code start}. A last step of 0 MW can stand for the end.
+ * @param maxReboundMw the most by which the load may exceed its baseline after the end
+ * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel
+ * @param setpointOffsetCelsius how far thermostats move their setpoint; by default as in the cluster's settings
+ * @param cyclingOffPercent makes thermostats keep the compressor off for this share of the time instead
  */
 public record EventRequest(
         @Nullable String eventId,
@@ -34,17 +39,23 @@ public record EventRequest(
         @Nullable Integer priority,
         @Nullable Boolean confirm,
         @Nullable List<String> expectedRegions,
-        @Nullable List<TargetStep> steps) {
+        @Nullable List<TargetStep> steps,
+        @Nullable Double maxReboundMw,
+        @Nullable Double maxRampMwPerMinute,
+        @Nullable Double setpointOffsetCelsius,
+        @Nullable Integer cyclingOffPercent) {
     public static final int DEFAULT_PRIORITY = 50;
     public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
 
     static final double MIN_TARGET_MW = 0.001;
     static final double MAX_TARGET_MW = 1_000_000;
-    static final long MAX_RESTORE_WINDOW_S = 7200;
+    static final long MAX_RESTORE_WINDOW_S = 8 * 3600;
+    static final long MAX_RAMP_S = 7200;
 
     public EventRequest {
         Checks.checkName("event_id", eventId);
         Checks.checkText("name", name);
+        new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent).checkValues();
         TargetStep.checkSteps(steps);
         if (steps == null) {
             Checks.checkPresent("target_mw", targetMw);
@@ -71,11 +82,46 @@ public record EventRequest(
                 start == null || end == null || end.isAfter(start), "end=" + end + " must be after start=" + start);
         Checks.checkRange("duration_s", durationS, 1, (double) MAX_DURATION_S);
         Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
-        Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RESTORE_WINDOW_S);
+        Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RAMP_S);
         Checks.checkRange("priority", priority, 0, 100);
         Checks.checkInput(
                 expectedRegions == null || expectedRegions.stream().allMatch(Objects::nonNull),
                 "expected_regions must not contain null");
+    }
+
+    /** Creates a request without an action or a limit on the return. */
+    public EventRequest(
+            @Nullable String eventId,
+            @Nullable String name,
+            @Nullable Scope scope,
+            @Nullable Double targetMw,
+            @Nullable Instant start,
+            @Nullable Instant end,
+            @Nullable Long durationS,
+            @Nullable Long restoreWindowS,
+            @Nullable Long rampInS,
+            @Nullable Integer priority,
+            @Nullable Boolean confirm,
+            @Nullable List<String> expectedRegions,
+            @Nullable List<TargetStep> steps) {
+        this(
+                eventId,
+                name,
+                scope,
+                targetMw,
+                start,
+                end,
+                durationS,
+                restoreWindowS,
+                rampInS,
+                priority,
+                confirm,
+                expectedRegions,
+                steps,
+                null,
+                null,
+                null,
+                null);
     }
 
     /** Describes a request that accepts whichever regions of its scope are reachable. */
@@ -110,5 +156,10 @@ public record EventRequest(
     /** Returns a request that starts now, with default options. */
     public static EventRequest createRequest(String eventId, Scope scope, double targetMw, Instant end) {
         return new EventRequest(eventId, null, scope, targetMw, null, end, null, null, null, null, null);
+    }
+
+    @JsonIgnore
+    public LoadShape getLoadShape() {
+        return new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent);
     }
 }

@@ -33,6 +33,7 @@ public record EventStatus(
         double shortfallMw,
         @Nullable Instant sustainableUntil,
         @Nullable Plan plan,
+        @Nullable LoadReturn loadReturn,
         int commandLimitPercent,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<EventAlarm> alarms,
         long assignedCount,

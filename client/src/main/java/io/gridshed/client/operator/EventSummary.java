@@ -35,4 +35,5 @@ public record EventSummary(
         Map<String, Double> sharesMw,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> leftOutRegions,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> locallyCancelledRegions,
-        @Nullable List<TargetStep> steps) {}
+        @Nullable List<TargetStep> steps,
+        @Nullable LoadShape loadShape) {}

@@ -58,5 +58,6 @@ public record RegionEventStatus(
         long unconfirmedReleaseCount,
         long unobservedCount,
         @Nullable Plan plan,
+        @Nullable LoadReturn loadReturn,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<ReboundMeasurement> rebound,
         List<RoundStatus> rounds) {}

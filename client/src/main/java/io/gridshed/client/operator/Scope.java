@@ -10,7 +10,8 @@ public record Scope(
         @Nullable List<String> regions,
         @Nullable List<String> substations,
         @Nullable List<String> feeders,
-        @Nullable List<DeviceType> deviceTypes) {
+        @Nullable List<DeviceType> deviceTypes,
+        @Nullable List<String> programs) {
     public static final Scope ALL = new Scope(null, null, null, null);
 
     private static final int MAX_LIST_SIZE = 5000;
@@ -19,10 +20,20 @@ public record Scope(
         regions = normalizeList("scope.regions", regions);
         substations = normalizeList("scope.substations", substations);
         feeders = normalizeList("scope.feeders", feeders);
+        programs = normalizeList("scope.programs", programs);
         Checks.checkInput(
                 deviceTypes == null
                         || (!deviceTypes.isEmpty() && deviceTypes.stream().allMatch(Objects::nonNull)),
                 "scope.device_types must list at least one device type, or be left out");
+    }
+
+    /** Creates a scope with devices of any program. */
+    public Scope(
+            @Nullable List<String> regions,
+            @Nullable List<String> substations,
+            @Nullable List<String> feeders,
+            @Nullable List<DeviceType> deviceTypes) {
+        this(regions, substations, feeders, deviceTypes, null);
     }
 
     public static Scope ofRegion(String region) {

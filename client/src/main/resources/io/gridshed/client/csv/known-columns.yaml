@@ -14,6 +14,7 @@ meanings:
   comfort_max: {similar_words: [comfort max, max comfort, max temp, temp max, max soc, soc max, max setpoint, setpoint max]}
   metering: {similar_names: [metered, meter type, meter kind, metering type]}
   refresh_s: {}
+  max_rebound_mw: {}
   meter_min_kw: {similar_words: [meter min, export limit]}
   meter_max_kw: {similar_words: [meter max, import limit]}
   connector: {}

@@ -17,11 +17,13 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -170,6 +172,28 @@ public final class DeviceDirectory {
                         .toList());
     }
 
+    /** Returns whether any device has {@code program}. */
+    public boolean hasProgram(String program) {
+        RoaringBitmap values = table.findNameValues(DeviceField.PROGRAM, List.of(program));
+        return !values.isEmpty()
+                && IntStream.range(0, getDeviceCount())
+                        .anyMatch(index -> values.contains(table.getValue(DeviceField.PROGRAM, index)));
+    }
+
+    /** Returns the number of devices by region, from a sample of bounded size. */
+    public Map<String, Double> estimateDeviceCounts() {
+        int deviceCount = getDeviceCount();
+        int stride = 1 + deviceCount / 10_000;
+        Map<String, Double> counts = new TreeMap<>();
+        for (int first = 0; first + stride <= deviceCount; first += stride) {
+            counts.merge(
+                    getFinalRegion(first + Math.floorMod(HashCommon.murmurHash3(first), stride)),
+                    (double) stride,
+                    Double::sum);
+        }
+        return counts;
+    }
+
     /** Visits each of the region's devices in {@code scope}. */
     public HomeSizes measureHomeSizes(String region, EventScope scope) {
         RoaringBitmap devices = findScopeDevices(region, scope);
@@ -177,6 +201,11 @@ public final class DeviceDirectory {
             devices = Bitmaps.filterBitmap(
                     devices,
                     index -> scope.getDeviceTypesList().contains(table.getValue(DeviceField.DEVICE_TYPE, index)));
+        }
+        if (scope.getProgramsCount() > 0) {
+            RoaringBitmap programs = table.findNameValues(DeviceField.PROGRAM, scope.getProgramsList());
+            devices = Bitmaps.filterBitmap(
+                    devices, index -> programs.contains(table.getValue(DeviceField.PROGRAM, index)));
         }
         return new HomeSizes(table, devices);
     }

@@ -69,9 +69,19 @@ final class EventAmendment {
         }
         if (request.hasRestoreWindowMillis()) {
             event.setRestoreWindowMillis(request.getRestoreWindowMillis());
+            if (event.getReturnLimits().hasMinWindowMillis()
+                    && event.getReturnLimits().getMaxReboundWatts() == 0) {
+                event.getReturnLimitsBuilder().clearMinWindowMillis();
+            }
         }
         if (request.hasCommandLimitPercent()) {
             event.setCommandLimitPercent(request.getCommandLimitPercent());
+        }
+        if (request.hasReturnLimits()) {
+            event.mergeReturnLimits(request.getReturnLimits());
+        }
+        if (request.hasActions()) {
+            event.setActions(request.getActions());
         }
         if (request.hasPriority()) {
             event.setPriority(request.getPriority());

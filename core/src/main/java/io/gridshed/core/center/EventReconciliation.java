@@ -45,7 +45,7 @@ public final class EventReconciliation {
             }
             boolean isCancelled = event.getIsCancelled() || share.getIsCancelledLocally();
             if (isCancelled || runningRevision < share.getAppliedRevision()) {
-                corrections.add(EventTable.createSpec(event, share).toBuilder()
+                corrections.add(EventTable.createSpec(event, region, share).toBuilder()
                         .setIsCancelled(isCancelled)
                         .setFence(state.getCells().getFence(region))
                         .build());
@@ -66,7 +66,7 @@ public final class EventReconciliation {
                 .filter(event -> event.containsShares(region)
                         && !event.getIsCancelled()
                         && !EventTable.isClosed(event.getSharesOrThrow(region)))
-                .map(event -> EventTable.createSpec(event, event.getSharesOrThrow(region)).toBuilder()
+                .map(event -> EventTable.createSpec(event, region, event.getSharesOrThrow(region)).toBuilder()
                         .setConfirmedMillis(regionTimeMillis)
                         .setFence(state.getCells().getFence(region))
                         .build())
@@ -82,7 +82,7 @@ public final class EventReconciliation {
                 boolean isClosed = event.getIsCancelled()
                         || EventTable.isClosed(share)
                         || (event.getEndMillis() <= nowMillis && !EventTable.isUndelivered(share));
-                EventSpec spec = EventTable.createSpec(event, share);
+                EventSpec spec = EventTable.createSpec(event, region, share);
                 RestoreEvents.Builder single = RestoreEvents.newBuilder();
                 singles.add((isClosed ? single.addClosedEvents(spec) : single.addOpenEvents(spec)).build());
             }

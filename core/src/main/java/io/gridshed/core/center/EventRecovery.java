@@ -80,7 +80,14 @@ record EventRecovery(EventTable events) {
                 .setRestoreWindowMillis(newest.getRestoreWindowMillis())
                 .setRampInMillis(newest.getRampInMillis())
                 .setCommandLimitPercent(newest.getCommandLimitPercent())
-                .setPriority(newest.getPriority());
+                .setPriority(newest.getPriority())
+                .setPrecoolMillis(newest.getPrecoolMillis());
+        if (newest.hasReturnLimits()) {
+            event.setReturnLimits(newest.getReturnLimits());
+        }
+        if (newest.hasActions()) {
+            event.setActions(newest.getActions());
+        }
         Map<String, Share> shares = new TreeMap<>(event.getSharesMap());
         // An open share follows the amends of the target that its region has missed.
         shares.replaceAll((_, share) -> EventTable.isClosed(share)
@@ -95,6 +102,9 @@ record EventRecovery(EventTable events) {
                 event.setIsCancelled(true)
                         .setCancelMillis(copy.getCancelMillis())
                         .setCancelRampMillis(spec.getCancelRampMillis());
+            }
+            if (whole.getRampShareWattsPerMinute() != 0) {
+                event.putRampShareWattsPerMinute(region, whole.getRampShareWattsPerMinute());
             }
             Share known = shares.getOrDefault(region, Share.getDefaultInstance());
             if (spec.getRevision() > known.getRevision()) {

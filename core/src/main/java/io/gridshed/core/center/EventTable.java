@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
@@ -87,7 +88,7 @@ public final class EventTable {
             EventRecord event = getEvent(eventId);
             event.getSharesMap().forEach((region, share) -> {
                 if (isUndelivered(share)) {
-                    deliveries.add(new Delivery(region, createSpec(event, share)));
+                    deliveries.add(new Delivery(region, createSpec(event, region, share)));
                 }
             });
         }
@@ -172,8 +173,8 @@ public final class EventTable {
                 .toList();
     }
 
-    public static EventSpec createSpec(EventRecord event, Share share) {
-        return EventSpec.newBuilder()
+    public static EventSpec createSpec(EventRecord event, String region, Share share) {
+        EventSpec.Builder spec = EventSpec.newBuilder()
                 .setEventId(event.getEventId())
                 .setRevision(share.getRevision())
                 .setScope(event.getScope())
@@ -190,7 +191,13 @@ public final class EventTable {
                 .setConfirmedMillis(event.getRevisedMillis())
                 .setIsCancelled(event.getIsCancelled())
                 .setCancelRampMillis(event.getCancelRampMillis())
-                .build();
+                .setIsCancelRampLimited(event.getIsCancelled() && !event.getIsCancelImmediate())
+                .setRampShareWattsPerMinute(event.getRampShareWattsPerMinuteOrDefault(region, 0))
+                .setPrecoolMillis(event.getPrecoolMillis());
+        if (event.hasReturnLimits()) {
+            spec.setReturnLimits(event.getReturnLimits());
+        }
+        return (event.hasActions() ? spec.setActions(event.getActions()) : spec).build();
     }
 
     /** Returns why {@code event} cannot run at {@code nowMillis}, if its times are the reason. */
@@ -242,6 +249,11 @@ public final class EventTable {
         }
         EventRecord.Builder event = draft.toBuilder()
                 .setRevision(1)
+                .putAllRampShareWattsPerMinute(RampShares.limitShares(
+                        draft.getRampShareWattsPerMinuteMap(),
+                        Iterables.transform(
+                                unfinishedEventIds,
+                                eventId -> findEvent(eventId).orElseThrow())))
                 .setRevisedMillis(earliestMillis)
                 .setEventNumber(getNextEventNumber());
         RegionShares.splitTarget(draft.getTargetWatts(), capacities)
@@ -292,7 +304,8 @@ public final class EventTable {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
         }
         Decision.Builder decision = Decision.newBuilder();
-        selected.forEach(event -> decision.addEvents(cancelEvent(event, request.getRampMillis(), nowMillis)));
+        selected.forEach(event ->
+                decision.addEvents(cancelEvent(event, request.getRampMillis(), request.getIsImmediate(), nowMillis)));
         return decision.build();
     }
 
@@ -442,15 +455,18 @@ public final class EventTable {
     }
 
     /** A second cancel changes the event only if it shortens the ramp. */
-    EventRecord cancelEvent(EventRecord current, long rampMillis, long nowMillis) {
-        if (current.getIsCancelled() && current.getCancelRampMillis() <= rampMillis) {
+    EventRecord cancelEvent(EventRecord current, long rampMillis, boolean isImmediate, long nowMillis) {
+        if (current.getIsCancelled()
+                && current.getCancelRampMillis() <= rampMillis
+                && (current.getIsCancelImmediate() || !isImmediate)) {
             return current;
         }
         EventRecord.Builder event = current.toBuilder()
                 .setRevision(current.getRevision() + 1)
                 .setIsCancelled(true)
                 .setCancelMillis(current.getIsCancelled() ? current.getCancelMillis() : nowMillis)
-                .setCancelRampMillis(rampMillis);
+                .setCancelRampMillis(rampMillis)
+                .setIsCancelImmediate(isImmediate);
         current.getSharesMap().forEach((region, share) -> {
             reviseShare(current, event, region, share.getWatts());
             if (share.getIsFinished()) {

@@ -78,7 +78,8 @@ public final class OpenAdrTable {
         for (String eventId : change.getCancelledEventIdsList()) {
             events.findEvent(eventId)
                     .filter(event -> !EventTable.isFinal(event))
-                    .ifPresent(event -> result.addEvents(events.cancelEvent(event, 0, nowMillis)));
+                    .ifPresent(event ->
+                            result.addEvents(events.cancelEvent(event, 0, /* isImmediate= */ false, nowMillis)));
         }
         return result.build();
     }

@@ -1,6 +1,7 @@
 package io.gridshed.core.center;
 
 import com.google.common.collect.Maps;
+import io.gridshed.core.center.proto.AmendedValues;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.Share;
 import java.util.Collection;
@@ -11,7 +12,8 @@ final class RefusedAmends {
 
     /** Stores the values of {@code current} in {@code amended}, until every region has answered. */
     static void saveValues(EventRecord current, EventRecord.Builder amended) {
-        amended.addAmendedValuesBuilder()
+        AmendedValues.Builder values = amended.addAmendedValuesBuilder()
+                .setPrecoolMillis(current.getPrecoolMillis())
                 .setAmendRevision(amended.getRevision())
                 .setTargetWatts(current.getTargetWatts())
                 .setStartMillis(current.getStartMillis())
@@ -24,6 +26,12 @@ final class RefusedAmends {
                 .setScope(current.getScope())
                 .addAllNamedRegions(current.getNamedRegionsList())
                 .putAllShareWatts(Maps.transformValues(current.getSharesMap(), Share::getWatts));
+        if (current.hasReturnLimits()) {
+            values.setReturnLimits(current.getReturnLimits());
+        }
+        if (current.hasActions()) {
+            values.setActions(current.getActions());
+        }
     }
 
     static EventRecord revertRefusedAmends(EventRecord event) {
@@ -47,7 +55,16 @@ final class RefusedAmends {
                             .setRampInMillis(values.getRampInMillis())
                             .setCommandLimitPercent(values.getCommandLimitPercent())
                             .clearSteps()
-                            .addAllSteps(values.getStepsList());
+                            .addAllSteps(values.getStepsList())
+                            .setPrecoolMillis(values.getPrecoolMillis())
+                            .clearReturnLimits()
+                            .clearActions();
+                    if (values.hasReturnLimits()) {
+                        reverted.setReturnLimits(values.getReturnLimits());
+                    }
+                    if (values.hasActions()) {
+                        reverted.setActions(values.getActions());
+                    }
                     if (values.hasPriority()) {
                         reverted.setPriority(values.getPriority());
                     }

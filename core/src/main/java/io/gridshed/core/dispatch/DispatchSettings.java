@@ -93,7 +93,7 @@ public record DispatchSettings(
     }
 
     /** Returns the actions of an event that names none. */
-    ActionSettings createDefaultActions() {
+    public ActionSettings createDefaultActions() {
         var actions = ActionSettings.newBuilder().setEvChargingLimitWatts(chargingLimitWatts);
         return cyclingOffPercent > 0
                 ? actions.setCyclingOffPercent(cyclingOffPercent).build()

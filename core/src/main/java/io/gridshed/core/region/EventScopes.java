@@ -13,6 +13,7 @@ public final class EventScopes {
     public static boolean areDisjoint(EventScope first, EventScope second) {
         return excludeEachOther(first.getFeedersList(), second.getFeedersList())
                 || excludeEachOther(first.getSubstationsList(), second.getSubstationsList())
+                || excludeEachOther(first.getProgramsList(), second.getProgramsList())
                 || excludeEachOther(first.getDeviceTypesList(), second.getDeviceTypesList());
     }
 

@@ -63,7 +63,7 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
     private static long computeWindowMillis(double watts, double limitWatts) {
         return watts <= Math.max(0, limitWatts)
                 ? 0
-                : (long) Math.min(MAX_WINDOW_MILLIS, SPAN_MILLIS * watts / Math.max(1, limitWatts));
+                : (long) Math.min((double) MAX_WINDOW_MILLIS, SPAN_MILLIS * watts / Math.max(1, limitWatts));
     }
 
     /** Sets the ramp and its excesses in {@code forecast}, which has the event's loads. */

@@ -16,6 +16,7 @@ final class ScopeFilter {
         IntPredicate filter = _ -> true;
         filter = requireNames(filter, devices, DeviceField.SUBSTATION, scope.getSubstationsList());
         filter = requireNames(filter, devices, DeviceField.FEEDER, scope.getFeedersList());
+        filter = requireNames(filter, devices, DeviceField.PROGRAM, scope.getProgramsList());
         if (scope.getDeviceTypesCount() == 0) {
             return filter;
         }

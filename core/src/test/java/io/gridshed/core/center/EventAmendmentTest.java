@@ -56,7 +56,7 @@ class EventAmendmentTest {
 
     /** Returns {@code START_MINUTE:WATTS} for each step of the region, and the minute of the end. */
     private static String describeSteps(EventRecord event) {
-        EventSpec spec = EventTable.createSpec(event, event.getSharesOrThrow("north"));
+        EventSpec spec = EventTable.createSpec(event, "north", event.getSharesOrThrow("north"));
         return spec.getStepsList().stream()
                         .map(step -> step.getStartMillis() / MINUTE_MILLIS + ":"
                                 + EventSteps.getTargetWatts(spec, step.getStartMillis()) + " ")

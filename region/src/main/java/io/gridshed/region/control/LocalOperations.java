@@ -46,6 +46,7 @@ import io.gridshed.server.auth.Authenticator;
 import io.gridshed.server.region.proto.RegionStatus;
 import io.gridshed.server.registry.RegionViews;
 import io.gridshed.server.registry.RegistryReader;
+import io.gridshed.server.registry.ReturnViews;
 import io.gridshed.server.registry.StepViews;
 import java.time.Duration;
 import java.time.Instant;
@@ -220,6 +221,7 @@ public final class LocalOperations {
                 status.shortfallMw(),
                 status.plan() == null ? null : status.plan().sustainableUntil(),
                 status.plan(),
+                status.loadReturn(),
                 CommandedLoad.resolveLimitPercent(event.getSpec().getCommandLimitPercent()),
                 status.alarms(),
                 status.assignedCount(),
@@ -294,7 +296,7 @@ public final class LocalOperations {
     private static LocalAction.Builder setCancel(
             LocalAction.Builder action, LocalCancel.Builder cancel, CancelRequest request) {
         return action.setReason(Strings.nullToEmpty(request.reason()))
-                .setCancel(cancel.setRampMillis(request.getRampMillis()));
+                .setCancel(cancel.setRampMillis(request.getRampMillis()).setIsRampLimited(request.isRampLimited()));
     }
 
     private void commitChange(LocalAction.Builder action, String name, Supplier<Optional<String>> findUnknownSubject) {
@@ -419,7 +421,8 @@ public final class LocalOperations {
                 Map.of(region, shareMw),
                 List.of(),
                 List.of(),
-                StepViews.describeSteps(whole.getStepsList(), step -> EventSteps.getShareWatts(whole, step)));
+                StepViews.describeSteps(whole.getStepsList(), step -> EventSteps.getShareWatts(whole, step)),
+                ReturnViews.describeShape(whole));
     }
 
     private OperationResponse createResponse(

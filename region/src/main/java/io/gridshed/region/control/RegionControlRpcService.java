@@ -114,7 +114,10 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
             state.findEvent(spec.getEventId())
                     .ifPresent(event -> response.setAppliedRevision(event.getEffectiveRevision())
                             .setIsCancelledLocally(event.isCancelledLocally())
-                            .setCancelHardEndMillis(spec.getIsCancelled() ? event.getHardEndMillis() : 0)
+                            .setCancelHardEndMillis(
+                                    spec.getIsCancelled() || event.getEffectiveRevision() < spec.getRevision()
+                                            ? event.getLastHardEndMillis()
+                                            : 0)
                             .setPhase(event.getPhase()));
             return response.build();
         });

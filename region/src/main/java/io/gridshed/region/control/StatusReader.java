@@ -118,6 +118,9 @@ public final class StatusReader {
         }
         Measurements.findCurrent(event, status.getRegionTimeMillis()).ifPresent(status::setCurrentMeasurement);
         status.addAllReboundMeasurements(event.controllerState().getReboundMeasurementsList());
+        if (event.controllerState().hasReturnForecast()) {
+            status.setReturnForecast(event.controllerState().getReturnForecast());
+        }
         if (event.isRunning() && event.controllerState().hasPlan()) {
             status.setPlan(event.controllerState().getPlan());
         }

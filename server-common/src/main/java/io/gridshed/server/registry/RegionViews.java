@@ -97,6 +97,7 @@ public final class RegionViews {
                 status.hasPlan() && measurement.hasShedWatts()
                         ? PlanViews.describePlan(status.getPlan(), status.getRegionTimeMillis())
                         : null,
+                status.hasReturnForecast() ? ReturnViews.describeReturn(status.getReturnForecast()) : null,
                 status.getReboundMeasurementsList().stream()
                         .map(rebound -> new ReboundMeasurement(
                                 Instant.ofEpochMilli(rebound.getTimeMillis()),
@@ -139,7 +140,8 @@ public final class RegionViews {
                 nullIfEmpty(scope.getFeedersList()),
                 nullIfEmpty(scope.getDeviceTypesList().stream()
                         .map(DeviceType.ALL::get)
-                        .toList()));
+                        .toList()),
+                nullIfEmpty(scope.getProgramsList()));
     }
 
     /** Describes a device as its region sees it. */

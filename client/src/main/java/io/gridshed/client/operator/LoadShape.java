@@ -1,0 +1,30 @@
+package io.gridshed.client.operator;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event's own action, and its limits on the return of load.
+ *
+ * @param maxReboundMw the most by which the load may exceed its baseline after the end
+ * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel
+ * @param setpointOffsetCelsius how far thermostats move their setpoint; by default as in the cluster's settings
+ * @param cyclingOffPercent makes thermostats keep the compressor off for this share of the time instead
+ */
+public record LoadShape(
+        @Nullable Double maxReboundMw,
+        @Nullable Double maxRampMwPerMinute,
+        @Nullable Double setpointOffsetCelsius,
+        @Nullable Integer cyclingOffPercent) {
+    public static final LoadShape NONE = new LoadShape(null, null, null, null);
+
+    void checkValues() {
+        Checks.checkRange("max_rebound_mw", maxReboundMw, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);
+        Checks.checkRange(
+                "max_ramp_mw_per_minute", maxRampMwPerMinute, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);
+        Checks.checkRange("setpoint_offset_celsius", setpointOffsetCelsius, 0.1, 5);
+        Checks.checkRange("cycling_off_percent", cyclingOffPercent, 1, 100);
+        Checks.checkInput(
+                setpointOffsetCelsius == null || cyclingOffPercent == null,
+                "Give at most one of setpoint_offset_celsius and cycling_off_percent");
+    }
+}
