@@ -30,7 +30,7 @@ import io.gridshed.region.readings.store.SegmentStore;
 import io.gridshed.region.results.ResultStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
-import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.log.SnapshotArchives;
@@ -231,7 +231,7 @@ final class SiteRestorer {
                 .startGeneration(staged.snapshotDirectory(), staged.lastIndex(), nowMillis);
         for (NodeConfig node : staged.log().getMembers(config, staged.site())) {
             Path nodeDirectory = ClusterDirectory.createPrivateDirectories(getStagedDirectory(node));
-            RaftLog.restoreGroup(
+            OfflineReplicas.restoreGroup(
                     staged.log().getOptions(config, node, cluster.getSecrets(), nodeDirectory),
                     restored.term(),
                     restored.lastIndex(),

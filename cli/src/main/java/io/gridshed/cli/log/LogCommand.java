@@ -13,7 +13,7 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
-import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.server.log.LogRoutes;
 import io.gridshed.server.log.OfflineActions;
 import io.gridshed.server.node.LogKind;
@@ -110,7 +110,7 @@ public final class LogCommand {
         NodeConfig node = config.getNode(nodeId);
         try {
             for (LogKind kind : LogKind.getKinds(node)) {
-                RaftLog.acceptDataLoss(
+                OfflineReplicas.acceptDataLoss(
                         kind.getOptions(config, node, directory.getSecrets(), directory.getNodeDirectory(nodeId)));
             }
         } catch (IllegalArgumentException e) {

@@ -22,6 +22,7 @@ import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.replication.raft.RaftLog;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.cluster.SecretGenerator;
@@ -194,7 +195,7 @@ final class FeederResultsBenchmark {
             throws IOException {
         LogOptions options =
                 kind.getOptions(context.config(), context.node(), context.secrets(), context.dataDirectory());
-        RaftLog.restoreGroup(options, 1, FeederRegion.READINGS_INDEX, stateMachine.captureSnapshot());
+        OfflineReplicas.restoreGroup(options, 1, FeederRegion.READINGS_INDEX, stateMachine.captureSnapshot());
         ReplicatedLog log = RaftLog.startLog(options, stateMachine);
         closer.register(log::close);
         return log;

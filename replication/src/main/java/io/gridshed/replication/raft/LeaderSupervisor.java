@@ -3,7 +3,7 @@ package io.gridshed.replication.raft;
 import com.google.common.base.Ticker;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
-import io.gridshed.replication.consensus.HandoverRule;
+import io.gridshed.replication.consensus.LeadershipTransferPolicy;
 import io.gridshed.replication.consensus.Members;
 import io.gridshed.replication.consensus.PeerCaller;
 import io.gridshed.replication.proto.ReplicaStatus;
@@ -24,7 +24,7 @@ final class LeaderSupervisor {
     private final LocalReplica replica;
     private final PeerCaller peers;
     private final GuardedTransport transport;
-    private final HandoverRule handoverRule;
+    private final LeadershipTransferPolicy transferPolicy;
     private Set<FollowerAppender> stoppedAppenders = Set.of();
     private boolean wasMajoritySilent;
 
@@ -34,7 +34,7 @@ final class LeaderSupervisor {
             PeerCaller peers,
             GuardedTransport transport,
             Runnable noOpAppender) {
-        handoverRule = new HandoverRule(Ticker.systemTicker(), noOpAppender);
+        transferPolicy = new LeadershipTransferPolicy(Ticker.systemTicker(), noOpAppender);
         this.options = options;
         this.replica = replica;
         this.peers = peers;
@@ -93,14 +93,14 @@ final class LeaderSupervisor {
 
     private void handOverIfImpaired() {
         ReplicaStatus status = replica.getStatus();
-        if (!replica.getInfo().isLeader() || !HandoverRule.isImpaired(status)) {
-            handoverRule.clearCandidates();
+        if (!replica.getInfo().isLeader() || !LeadershipTransferPolicy.isImpaired(status)) {
+            transferPolicy.clearCandidates();
             return;
         }
         List<LogPeer> otherVoters = replica.getMembers().stream()
                 .filter(member -> member.isVoter() && !member.nodeId().equals(options.nodeId()))
                 .toList();
-        handoverRule
+        transferPolicy
                 .selectSuccessor(
                         status,
                         peers.collectStatuses(otherVoters, STATUS_TIMEOUT).values())
@@ -113,7 +113,7 @@ final class LeaderSupervisor {
                             status.getIsStalled(),
                             status.getIsReady(),
                             status.getFailedDutiesList());
-                    handoverRule.clearCandidates();
+                    transferPolicy.clearCandidates();
                     replica.handOver(successorId);
                 });
     }

@@ -2,13 +2,10 @@ package io.gridshed.replication.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
-import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.replication.AppliedEntry;
-import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.Leadership;
 import io.gridshed.replication.LeadershipListener;
 import io.gridshed.replication.LogOptions;
@@ -49,16 +46,12 @@ import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcFactory;
-import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.util.SizeInBytes;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,10 +59,8 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration FOLLOWER_SILENCE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration LEADER_SILENCE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(30);
 
     /** A removed node's other log may need its vote to remove it too. */
     private static final Duration REMOVAL_EXIT_DELAY = Duration.ofSeconds(10);
@@ -83,8 +74,6 @@ public final class RaftLog implements ReplicatedLog {
     private final Leadership leadership = new Leadership();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final AtomicBoolean isStopped = new AtomicBoolean();
-    private final AtomicBoolean isSendScheduled = new AtomicBoolean();
-    private final AtomicBoolean isRetryScheduled = new AtomicBoolean();
     private final ProposalTracker proposals;
     private final SnapshotStore snapshots;
     private final StateMachineAdapter adapter;
@@ -93,6 +82,7 @@ public final class RaftLog implements ReplicatedLog {
     private final LocalReplica replica;
     private final PeerClient peers;
     private final QuorumBarrier barrier;
+    private final ProposalSender sender;
     private final Thread monitorThread;
 
     /** Keeps {@link #close} from overlapping a start in the background. */
@@ -117,57 +107,6 @@ public final class RaftLog implements ReplicatedLog {
         CHECK_SOLE_VOTER,
         AS_STORED,
         AS_NON_MEMBER
-    }
-
-    /**
-     * Prepares the empty {@code options.directory()} for a founding member of a new group. Without this call on a
-     * majority of the voters, replicas on empty directories only wait to catch up from an existing group.
-     */
-    public static void createGroup(LogOptions options) {
-        try {
-            openEmptyDirectory(options).markInitialized();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    /**
-     * Like {@link #createGroup}, for a group that starts from {@code snapshot} and continues after {@code lastIndex}.
-     * Every founding member needs the same arguments.
-     *
-     * @param term above every term of the group that this one replaces, so that none of its nodes can win an election
-     */
-    public static void restoreGroup(LogOptions options, long term, long lastIndex, StateMachine.Snapshot snapshot)
-            throws IOException {
-        ReplicaDirectory directory = openEmptyDirectory(options);
-        try (RaftStorage storage = RaftStorage.newBuilder()
-                .setDirectory(directory.getGroupDirectory().toFile())
-                .setOption(RaftStorage.StartupOption.FORMAT)
-                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
-                .build()) {
-            storage.initialize();
-            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
-            var snapshots = new SnapshotStore(directory.getGroupDirectory());
-            snapshots.init(storage);
-            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), null, snapshot);
-            snapshots.markRestored();
-        }
-        DurableFiles.syncTree(directory.getRoot());
-        directory.markInitialized();
-    }
-
-    /**
-     * Lets the stopped replica trust its own disk at its next start, instead of waiting for peers that will never
-     * return. If that disk is old, acknowledged entries can be lost.
-     */
-    public static void acceptDataLoss(LogOptions options) {
-        try {
-            ReplicaDirectory directory = openDirectory(options);
-            checkArgument(directory.isInitialized(), "directory=%s holds no replica", options.directory());
-            directory.markDataLossAccepted();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /**
@@ -219,7 +158,7 @@ public final class RaftLog implements ReplicatedLog {
             throws IOException {
         this.options = options;
         checkpoints = new CheckpointProposer(options, stateMachine);
-        directory = openDirectory(options);
+        directory = OfflineReplicas.openDirectory(options);
         timerThread = createExecutor(options.groupName() + "-timer");
         senderThread = createExecutor(options.groupName() + "-sender");
         reconnectThread = createExecutor(options.groupName() + "-reconnect");
@@ -273,6 +212,7 @@ public final class RaftLog implements ReplicatedLog {
                 .build();
         peers = new PeerClient(options);
         replica = new LocalReplica(server, options, directory, snapshots, peers, this::isReady, checkpoints);
+        sender = new ProposalSender(options, proposals, replica, peers, senderThread, this::runGuarded);
         barrier = new QuorumBarrier(options, replica, peers, adapter.getAppliedPosition(), timerThread);
     }
 
@@ -319,11 +259,12 @@ public final class RaftLog implements ReplicatedLog {
             voteFilter.updateBounds(new RestartRule.Bounds(status.getTerm(), LogPosition.getLastEntry(status)));
         }
         isStarted = true;
+        sender.markServerStarted();
         schedulePeriodicTask(timerThread, TICK_INTERVAL, this::runTick);
         schedulePeriodicTask(timerThread, SlowFlushDetector.SAMPLE_INTERVAL, replica::sampleFlush);
         schedulePeriodicTask(timerThread, ReachabilityProbe.PROBE_INTERVAL, replica.getReachability()::startProbe);
         var supervisor = new LeaderSupervisor(options, replica, peers, transport, () -> {
-            var _ = proposeEntry(null);
+            var _ = sender.proposeEntry(null);
         });
         schedulePeriodicTask(supervisorThread, TICK_INTERVAL, () -> {
             replica.checkTermIsStored();
@@ -340,7 +281,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public CompletableFuture<AppliedEntry> appendEntry(byte[] entry) {
         ReplicatedLog.checkEntrySize(entry);
-        return checkpoints.appendAfterCheckpoint(ready, () -> proposeEntry(entry));
+        return checkpoints.appendAfterCheckpoint(ready, () -> sender.proposeEntry(entry));
     }
 
     @Override
@@ -407,31 +348,9 @@ public final class RaftLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Long> exportSnapshot(Path exportDirectory) {
-        return readBarrier().thenApplyAsync(index -> writeExport(index, exportDirectory), Thread::startVirtualThread);
-    }
-
-    private long writeExport(long minimumIndex, Path exportDirectory) {
-        var sinceStart = Stopwatch.createStarted();
-        while (snapshots.getLastEntry().getIndex() < minimumIndex) {
-            if (isStopped.get() || sinceStart.elapsed().compareTo(EXPORT_TIMEOUT) > 0) {
-                throw new LogUnavailableException("Log " + options.groupName() + " has written no snapshot");
-            }
-            if (adapter.getStartedSnapshotIndex() < minimumIndex) {
-                // Only the apply thread may capture a snapshot, and it runs only for an entry.
-                adapter.getSnapshotSchedule().requestSnapshot();
-                proposeEntry(null).join();
-            }
-            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-        }
-        try {
-            return snapshots.exportTo(exportDirectory);
-        } catch (CorruptedFileException e) {
-            // Later snapshots may link to the same file, so only another replica can serve the export.
-            failLog(e);
-            throw new LogUnavailableException("Log " + options.groupName() + " has a corrupt snapshot");
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        var exporter = new SnapshotExporter(options, snapshots, adapter, sender, isStopped::get, this::failLog);
+        return readBarrier()
+                .thenApplyAsync(index -> exporter.writeExport(index, exportDirectory), Thread::startVirtualThread);
     }
 
     @Override
@@ -492,9 +411,9 @@ public final class RaftLog implements ReplicatedLog {
                         SoleVoterCheck.isDiskOutdated(options, peers, RatisTypes.toPosition(soleVoterEntry.get()));
                 startReplica(isOutdated ? StartMode.AS_NON_MEMBER : StartMode.AS_STORED);
             }
-            new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> proposeEntry(null));
+            new CatchUp(options, replica, peers, voteFilter).runUntilReady(() -> sender.proposeEntry(null));
             directory.markInitialized();
-            checkpoints.commitCheckpoint(replica, peers, this::proposeEntry);
+            checkpoints.commitCheckpoint(replica, peers, sender::proposeEntry);
             LOG.info("Node {} has caught up with log {}", options.nodeId(), options.groupName());
             ready.complete(null);
             timerThread.execute(this::updateLeadership);
@@ -503,48 +422,6 @@ public final class RaftLog implements ReplicatedLog {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {
             failLog(e);
-        }
-    }
-
-    private CompletableFuture<AppliedEntry> proposeEntry(byte @Nullable [] payload) {
-        CompletableFuture<AppliedEntry> result = proposals.addProposal(payload);
-        scheduleSend();
-        return result;
-    }
-
-    private void scheduleSend() {
-        if (isStarted && isSendScheduled.compareAndSet(false, true)) {
-            senderThread.execute(() -> runGuarded(this::sendProposals));
-        }
-    }
-
-    private void sendProposals() {
-        isSendScheduled.set(false);
-        long term = replica.getInfo().getCurrentTerm();
-        replica.findLeader().ifPresent(leader -> proposals.sendQueued(term, entry -> sendProposal(leader, entry)));
-    }
-
-    /** A leader refuses entries until it has committed the first of its term, so a refusal is retried soon. */
-    private CompletableFuture<Boolean> sendProposal(LogPeer leader, byte[] entry) {
-        CompletableFuture<Boolean> refusal = leader.nodeId().equals(options.nodeId())
-                ? replica.proposeEntry(entry)
-                : peers.proposeEntry(leader, entry, options.tuning().appendTimeout());
-        return refusal.thenApply(isRefused -> {
-            if (isRefused) {
-                scheduleRetry();
-            }
-            return isRefused;
-        });
-    }
-
-    /** A retry sends every queued proposal, so with one timer per refusal the timers would multiply. */
-    private void scheduleRetry() {
-        if (isRetryScheduled.compareAndSet(false, true)) {
-            Runnable retry = () -> {
-                isRetryScheduled.set(false);
-                scheduleSend();
-            };
-            var _ = senderThread.schedule(retry, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -560,10 +437,10 @@ public final class RaftLog implements ReplicatedLog {
         SnapshotSchedule schedule = adapter.getSnapshotSchedule();
         if (isReady() && (schedule.detectEndOfBulkLoad() || schedule.detectCostlyInterval())) {
             // A snapshot starts only with an entry. If this one fails, the next one starts it.
-            var _ = proposeEntry(null);
+            var _ = sender.proposeEntry(null);
         }
         if (proposals.hasQueued()) {
-            scheduleSend();
+            sender.scheduleSend();
         }
     }
 
@@ -622,20 +499,6 @@ public final class RaftLog implements ReplicatedLog {
         var _ = executor.scheduleWithFixedDelay(() -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private static ReplicaDirectory openDirectory(LogOptions options) throws IOException {
-        return new ReplicaDirectory(options.directory(), options.groupName(), options.nodeId());
-    }
-
-    private static ReplicaDirectory openEmptyDirectory(LogOptions options) throws IOException {
-        ReplicaDirectory directory = openDirectory(options);
-        checkArgument(
-                MoreFiles.listFiles(directory.getRoot()).isEmpty(),
-                "Cannot create log %s: directory=%s is not empty",
-                options.groupName(),
-                options.directory());
-        return directory;
-    }
-
     /** Returns an executor that discards tasks once it is shut down; their futures end by timeout or on close. */
     private static ScheduledThreadPoolExecutor createExecutor(String name) {
         return new ScheduledThreadPoolExecutor(
@@ -666,7 +529,7 @@ public final class RaftLog implements ReplicatedLog {
         @Override
         public void onLeaderChange() {
             if (isStarted) {
-                scheduleSend();
+                sender.scheduleSend();
                 timerThread.execute(() -> runGuarded(RaftLog.this::updateLeadership));
             }
         }

@@ -80,7 +80,7 @@ class CheckpointTest {
     }
 
     private static ReplicatedLog startLog(TestGroup group, int node, ListStateMachine list, Runnable conversion) {
-        RaftLog.createGroup(group.getOptions(node));
+        OfflineReplicas.createGroup(group.getOptions(node));
         return RaftLog.startLog(group.getOptions(node), new MigratingList(list, conversion));
     }
 }

@@ -51,8 +51,8 @@ class FollowerAppendTest {
     @Test
     void acknowledgesRetransmissionOnlyAfterItIsDurable() throws IOException {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
-            RaftLog.createGroup(group.getOptions(0));
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.createGroup(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             var diskResumed = new CompletableFuture<Void>();
             // Ratis runs this hook when a log writer starts. Until it returns, nothing reaches that replica's disk.
             CodeInjectionForTesting.put("SegmentedRaftLogWorker.runWorker", (_, _, _) -> {
@@ -88,8 +88,8 @@ class FollowerAppendTest {
     @Test
     void replacesConflictingFirstEntryAfterHeartbeat() throws IOException {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
-            RaftLog.createGroup(group.getOptions(0));
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.createGroup(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
             ManagedChannel channel = openChannel(group.getOptions(0));
             try {
@@ -112,8 +112,8 @@ class FollowerAppendTest {
     void refusesFencedTermAlsoAfterRestart() throws IOException {
         try (var group = new TestGroup(directory, 5, Long.MAX_VALUE);
                 var peers = new PeerClient(group.getOptions(2))) {
-            RaftLog.createGroup(group.getOptions(0));
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.createGroup(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
             ManagedChannel channel = openChannel(group.getOptions(0));
             try {
@@ -125,7 +125,7 @@ class FollowerAppendTest {
             }
 
             group.stopNodes(0);
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
             ManagedChannel newChannel = openChannel(group.getOptions(0));
             try {
@@ -191,8 +191,8 @@ class FollowerAppendTest {
     @Test
     void refusesSnapshotWhileItAppliesEntries() throws IOException {
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
-            RaftLog.createGroup(group.getOptions(0));
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.createGroup(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
             ManagedChannel channel = openChannel(group.getOptions(0));
             // The apply thread needs this lock.
@@ -264,7 +264,7 @@ class FollowerAppendTest {
         });
         try (var group = new TestGroup(directory, 3, Long.MAX_VALUE)) {
             try {
-                IntStream.range(0, 3).forEach(node -> RaftLog.createGroup(group.getOptions(node)));
+                IntStream.range(0, 3).forEach(node -> OfflineReplicas.createGroup(group.getOptions(node)));
                 group.startNodes(0, 1, 2);
                 awaitCondition()
                         .until(() -> IntStream.range(0, 3)

@@ -199,7 +199,7 @@ class FollowerLogTest {
 
     private static void startWithPeersAtSnapshot(TestGroup group) throws IOException {
         for (int node = 1; node < 3; node++) {
-            RaftLog.restoreGroup(
+            OfflineReplicas.restoreGroup(
                     group.getOptions(node),
                     SNAPSHOT_END.getTerm(),
                     SNAPSHOT_END.getIndex(),

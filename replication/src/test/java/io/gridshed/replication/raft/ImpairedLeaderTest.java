@@ -78,7 +78,7 @@ class ImpairedLeaderTest {
     void electsALeaderAlthoughEveryVoteIsSlow() throws IOException {
         try (var group = new TestGroup(directory, 2, Long.MAX_VALUE)) {
             for (int node = 0; node < 2; node++) {
-                RaftLog.restoreGroup(
+                OfflineReplicas.restoreGroup(
                         group.getOptions(node), SLOW_GROUP_TERM, 0, ListStateMachine.createSnapshot(List.of()));
             }
             // A pre-vote has the voter's own term, and needs no write.
@@ -128,8 +128,9 @@ class ImpairedLeaderTest {
             }
             group.stopNodes(0);
             for (int node = 1; node < 3; node++) {
-                RaftLog.restoreGroup(group.getOptions(node), 1000, 0, ListStateMachine.createSnapshot(List.of()));
-                RaftLog.acceptDataLoss(group.getOptions(node));
+                OfflineReplicas.restoreGroup(
+                        group.getOptions(node), 1000, 0, ListStateMachine.createSnapshot(List.of()));
+                OfflineReplicas.acceptDataLoss(group.getOptions(node));
             }
             group.startNodes(1, 2);
             group.awaitReady(1, 2);

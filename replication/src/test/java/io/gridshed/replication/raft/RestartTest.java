@@ -52,7 +52,7 @@ class RestartTest {
             group.appendValue(0, "a");
             group.readValues(1);
             group.stopNodes(0, 1, 2);
-            RaftLog.acceptDataLoss(group.getOptions(1));
+            OfflineReplicas.acceptDataLoss(group.getOptions(1));
 
             group.startNodes(0, 1);
 
@@ -148,7 +148,7 @@ class RestartTest {
             group.appendValue(0, "a");
             group.stopNodes(1, 2);
 
-            RaftLog.acceptDataLoss(group.getOptions(1));
+            OfflineReplicas.acceptDataLoss(group.getOptions(1));
             group.startNodes(1);
 
             assertThat(group.readValues(1)).containsExactly("a");
@@ -158,8 +158,9 @@ class RestartTest {
     @Test
     void refusesUsedOrForeignDirectory() throws IOException {
         try (var group = new TestGroup(directory, 2, Long.MAX_VALUE)) {
-            RaftLog.createGroup(group.getOptions(0));
-            assertThatThrownBy(() -> RaftLog.createGroup(group.getOptions(0))).hasMessageContaining("is not empty");
+            OfflineReplicas.createGroup(group.getOptions(0));
+            assertThatThrownBy(() -> OfflineReplicas.createGroup(group.getOptions(0)))
+                    .hasMessageContaining("is not empty");
 
             Files.move(group.getDirectory(0), group.getDirectory(1));
             assertThatThrownBy(() -> group.startNodes(1)).hasMessageContaining("node=n0");

@@ -20,7 +20,8 @@ class RestoredDirectoryTest {
             group.appendValue(0, "lost");
             group.stopNodes(0);
             Path earlier = Files.move(group.getDirectory(0), directory.resolve("earlier"));
-            RaftLog.restoreGroup(group.getOptions(0), 1000, lastIndex, target -> DurableFiles.linkTree(export, target));
+            OfflineReplicas.restoreGroup(
+                    group.getOptions(0), 1000, lastIndex, target -> DurableFiles.linkTree(export, target));
             Path restored = Files.move(group.getDirectory(0), directory.resolve("restored"));
             Files.move(earlier, group.getDirectory(0));
             for (Path file : DurableFiles.listTree(restored)) {

@@ -100,7 +100,7 @@ class SnapshotTest {
             group.stopNodes(0, 1, 2);
             for (int node = 0; node < 3; node++) {
                 group.eraseDisk(node);
-                RaftLog.restoreGroup(
+                OfflineReplicas.restoreGroup(
                         group.getOptions(node), 1000, lastIndex, target -> DurableFiles.linkTree(export, target));
             }
 

@@ -81,7 +81,7 @@ final class TestGroup implements AutoCloseable {
 
     TestGroup createAndStart() {
         int[] nodes = IntStream.range(0, peers.size()).toArray();
-        IntStream.of(nodes).forEach(node -> RaftLog.createGroup(getOptions(node)));
+        IntStream.of(nodes).forEach(node -> OfflineReplicas.createGroup(getOptions(node)));
         startNodes(nodes);
         awaitReady(nodes);
         return this;

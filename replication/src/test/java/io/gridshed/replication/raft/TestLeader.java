@@ -47,12 +47,12 @@ final class TestLeader implements AutoCloseable {
 
     /** Creates and starts node 0, which does not wait for its peers. */
     static TestLeader startFollower(TestGroup group) {
-        RaftLog.createGroup(group.getOptions(0));
+        OfflineReplicas.createGroup(group.getOptions(0));
         return restartFollower(group);
     }
 
     static TestLeader restartFollower(TestGroup group) {
-        RaftLog.acceptDataLoss(group.getOptions(0));
+        OfflineReplicas.acceptDataLoss(group.getOptions(0));
         group.startNodes(0);
         return new TestLeader(FollowerAppendTest.openChannel(group.getOptions(0)));
     }

@@ -61,7 +61,7 @@ class TornTailTest {
             assertThatThrownBy(() -> group.startNodes(0)).hasMessageContaining("were acknowledged");
             assertThat(segment).hasBinaryContent(content);
 
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
             assertThat(group.readValues(0)).isEmpty();
         }
@@ -73,7 +73,7 @@ class TornTailTest {
         try (var group = TestGroup.startVoters(directory, 1)) {
             appendValuesAndZeroSector(group);
 
-            RaftLog.acceptDataLoss(group.getOptions(0));
+            OfflineReplicas.acceptDataLoss(group.getOptions(0));
             group.startNodes(0);
 
             assertThat(group.readValues(0)).contains("cancel");

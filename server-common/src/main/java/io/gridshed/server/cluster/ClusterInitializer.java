@@ -5,7 +5,7 @@ import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.replication.raft.RaftLog;
+import io.gridshed.replication.raft.OfflineReplicas;
 import io.gridshed.server.auth.TokenAuthority;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.SystemTimeSource;
@@ -46,7 +46,7 @@ public final class ClusterInitializer {
         for (NodeConfig node : config.getSiteNodes(site)) {
             Path nodeDirectory = ClusterDirectory.createPrivateDirectories(directory.getNodeDirectory(node.id()));
             for (LogKind kind : LogKind.getKinds(node)) {
-                RaftLog.createGroup(kind.getOptions(config, node, directory.getSecrets(), nodeDirectory));
+                OfflineReplicas.createGroup(kind.getOptions(config, node, directory.getSecrets(), nodeDirectory));
             }
         }
     }

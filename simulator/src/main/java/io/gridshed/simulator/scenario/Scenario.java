@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.protocol.message.NodeList;
 import io.gridshed.simulator.appliance.BehaviorSettings;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fleet.settings.ClockSettings;
@@ -49,7 +50,7 @@ public record Scenario(
             int zoneCount,
             Map<String, JsonNode> settings) {
         private static final int DEFAULT_VOTER_COUNT = 3;
-        private static final int MAX_NODE_COUNT = 15;
+        private static final int MAX_NODE_COUNT = NodeList.MAX_NODE_COUNT - 1;
         static final ClusterShape DEFAULT = new ClusterShape(0, 0, 0, 0, Map.of());
 
         public ClusterShape {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-class HandoverRuleTest {
+class LeadershipTransferPolicyTest {
     private long nowNanos;
     private final Ticker ticker = new Ticker() {
         @Override
@@ -20,7 +20,7 @@ class HandoverRuleTest {
         }
     };
     private int noOpCount;
-    private final HandoverRule rule = new HandoverRule(ticker, () -> noOpCount++);
+    private final LeadershipTransferPolicy rule = new LeadershipTransferPolicy(ticker, () -> noOpCount++);
 
     @Test
     void selectsTheLeastImpairedVoter() {
@@ -94,7 +94,7 @@ class HandoverRuleTest {
             ReplicaStatus voter = roundIndex % 3 == 0 ? createStatus("b", "north") : createStatus("b");
             assertThat(rule.selectSuccessor(createStatus("a", "north"), List.of(voter)))
                     .isEmpty();
-            nowNanos += HandoverRule.HANDOVER_DELAY.dividedBy(2).toNanos();
+            nowNanos += LeadershipTransferPolicy.TRANSFER_DELAY.dividedBy(2).toNanos();
         }
     }
 
@@ -150,7 +150,7 @@ class HandoverRuleTest {
     private Optional<String> selectAfterDelay(ReplicaStatus leader, ReplicaStatus... voters) {
         rule.clearCandidates();
         assertThat(rule.selectSuccessor(leader, List.of(voters))).isEmpty();
-        nowNanos += HandoverRule.HANDOVER_DELAY.toNanos();
+        nowNanos += LeadershipTransferPolicy.TRANSFER_DELAY.toNanos();
         return rule.selectSuccessor(leader, List.of(voters));
     }
 

@@ -15,12 +15,12 @@ import java.util.stream.Stream;
  * Decides when a leader that cannot do its job hands over, and to which voter.
  *
  * <p>The successor must be strictly less impaired, so leadership stays where it is if all voters have the same fault.
- * It must have been so for {@link #HANDOVER_DELAY}, since voters notice the start and end of a common fault at
+ * It must have been so for {@link #TRANSFER_DELAY}, since voters notice the start and end of a common fault at
  * different times. An election on slow disks takes longer than most impairments last, so a majority must be able to
  * store its votes quickly. Not thread-safe.
  */
-public final class HandoverRule {
-    static final Duration HANDOVER_DELAY = Duration.ofSeconds(3);
+public final class LeadershipTransferPolicy {
+    static final Duration TRANSFER_DELAY = Duration.ofSeconds(3);
 
     /** A stalled log prevents every duty, and a replica that has not caught up performs none. */
     private static final Comparator<ReplicaStatus> BY_IMPAIRMENT = Comparator.comparing(ReplicaStatus::getIsStalled)
@@ -36,7 +36,7 @@ public final class HandoverRule {
     private LogPosition previousLastEntry = new LogPosition(0, -1);
 
     /** @param noOpAppender makes every voter flush, without waiting for it. An idle log says nothing about its disks. */
-    public HandoverRule(Ticker ticker, Runnable noOpAppender) {
+    public LeadershipTransferPolicy(Ticker ticker, Runnable noOpAppender) {
         this.ticker = ticker;
         this.noOpAppender = noOpAppender;
     }
@@ -73,7 +73,7 @@ public final class HandoverRule {
         return candidateIds.stream()
                 .filter(currentVoterIds::contains)
                 .filter(nodeId ->
-                        nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= HANDOVER_DELAY.toNanos())
+                        nowNanos - startNanosByCandidate.getOrDefault(nodeId, nowNanos) >= TRANSFER_DELAY.toNanos())
                 .findFirst();
     }
 
