@@ -21,6 +21,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 - [One plan over the whole event](event-plan.md)
 - [Events have steps](event-steps.md)
+- [Devices that report late or never, and fixed groups](late-telemetry.md)
 - [The shed of silent devices](silent-devices.md)
 - [Selecting devices without a sort or a scan](dispatch-selection.md)
 - [A round's entry that does not grow with the region](constant-size-rounds.md)
@@ -45,6 +46,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Device protocol
 
+- [Commanding a vendor's cloud](vendor-clouds.md)
 - [Reaching a device that loses both of its nodes](lost-nodes.md)
 - [CoAP or MQTT as the main transport](device-transports.md)
 - [Device wire protocol and session handshake](device-wire-protocol.md)

@@ -3,6 +3,7 @@ package io.gridshed.connector.vtn;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
+import io.gridshed.protocol.message.Action;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,12 @@ final class VenResource {
         boolean isNormal = isOptedOut || state.endsWith("NORMAL");
         isCurtailing = !isNormal;
         attachment.setOptedOut(isOptedOut);
-        if (served != null && timeMillis >= servedMillis && isNormal != served.isCurtailment()) {
+        if (served != null
+                && timeMillis >= servedMillis
+                && (served.isCurtailment()
+                        ? state.endsWith(
+                                served.curtailment() instanceof Action.Precondition ? "HEIGHTENED" : "CURTAILED")
+                        : isNormal)) {
             attachment.confirmDirective(served);
         }
     }

@@ -136,6 +136,7 @@ class VtnAdapterTest {
         curtailDevice(device, 2, 600);
         listCurtailments();
         postState("RUNNING_NORMAL", 1);
+        postState("RUNNING_HEIGHTENED", 1);
         assertThat(device.confirmedDirectives).isEmpty();
         postState("IDLE_CURTAILED", 2);
 

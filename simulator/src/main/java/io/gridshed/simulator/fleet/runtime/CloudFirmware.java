@@ -130,7 +130,11 @@ final class CloudFirmware implements VendorFirmware, CloudEquipment {
         long nowMillis = loop.getNowMillis();
         meter.meterIntervals();
         DesiredState command = queued;
-        if (command != null && device.isLinkUp() && nowMillis >= deliveryMillis) {
+        if (command != null && command.isCurtailment() && nowMillis >= command.expiresAtMillis()) {
+            queued = null;
+            accepted = held;
+            cloud.publishState(toState());
+        } else if (command != null && device.isLinkUp() && nowMillis >= deliveryMillis) {
             applyCommand(command);
         }
         setCurtailing(held != null && nowMillis >= held.startMillis() && nowMillis < getStopMillis(held));
