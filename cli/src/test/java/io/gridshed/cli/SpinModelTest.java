@@ -33,7 +33,8 @@ class SpinModelTest {
             "restart_five_voters.pml",
             "resume.pml",
             "selection.pml",
-            "upgrade.pml");
+            "upgrade.pml",
+            "vendor.pml");
 
     private static final Path MODEL_DIRECTORY = Path.of("..", "model").toAbsolutePath();
     private static final Pattern BUG_DECLARATION = Pattern.compile("#ifdef (BUG_\\w+)(?: /\\* (\\w+) \\*/)?");

@@ -4,7 +4,7 @@ import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 
-/** P1: applied sequence numbers never fall, and no curtailment starts under a superseded command. */
+/** P1: applied sequence numbers never fall, and no curtailment starts under a superseded command. Behind a vendor, sent ones never fall. */
 final class AppliedOrderChecker extends PromiseChecker {
     AppliedOrderChecker(RunFacts facts) {
         super(Promise.P1, facts);
@@ -15,7 +15,13 @@ final class AppliedOrderChecker extends PromiseChecker {
         DeviceStates states = facts.deviceStates;
         LoggedCommand command = row.command();
         boolean isOutdated = command != null && states.compareWithApplied(device, command) < 0;
-        if (row.kind() == DeviceLogKind.APPLIED) {
+        if (facts.vendorQueues.containsDevice(device)) {
+            if (row.kind() == DeviceLogKind.TRANSMITTED) {
+                checkCase(
+                        !facts.vendorQueues.isSentOutOfOrder(device, row),
+                        () -> describeRow(row) + ": sent to the vendor after a newer command");
+            }
+        } else if (row.kind() == DeviceLogKind.APPLIED) {
             checkCase(!isOutdated, () -> describeRow(row) + ": older than " + describeApplied(device));
         } else if (row.kind() == DeviceLogKind.CURTAILMENT_STARTED) {
             boolean isReleased = !states.holdsCurtailment[device] && states.expiresAtMicros[device] != 0;

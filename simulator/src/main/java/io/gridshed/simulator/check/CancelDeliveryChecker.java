@@ -2,6 +2,7 @@ package io.gridshed.simulator.check;
 
 import com.google.common.collect.Range;
 import io.gridshed.protocol.message.Command;
+import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.RoundRecord;
@@ -85,14 +86,35 @@ final class CancelDeliveryChecker extends PromiseChecker {
         if (cancelMicros == RunFacts.NEVER) {
             return;
         }
-        boolean isLate = row.requestSentMicros() > cancelMicros || row.timeMicros() > cancelMicros + toleranceMicros;
+        boolean isLate = facts.vendorQueues.containsDevice(device)
+                ? row.kind() == DeviceLogKind.TRANSMITTED
+                        && row.timeMicros() - row.lagMicros()
+                                > facts.vendorQueues.findAcceptanceDeadline(device, cancelMicros)
+                : row.requestSentMicros() > cancelMicros || row.timeMicros() > cancelMicros + toleranceMicros;
         checkCase(
                 !(command.isCurtailment() && isLate),
                 () -> "%s request_sent_us=%d: a curtailment after the cancel acknowledged at received_us=%d"
                         .formatted(describeRow(row), row.requestSentMicros(), cancelMicros));
     }
 
+    private void checkVendorRelease(int device, long nowMicros) {
+        EventFacts event = facts.vendorQueues.findCurtailingEvent(device);
+        if (event != null
+                && !isReported[device]
+                && facts.vendorQueues.isReleaseOverdue(
+                        device, event.getCancelAcknowledgedMicros(facts.devices.getRegions(device)), nowMicros)) {
+            isReported[device] = true;
+            reportViolation(
+                    () -> "The vendor of device_id=%s was sent no release within 60 s of the cancel of event_id=%s"
+                            .formatted(facts.devices.getDeviceId(device), event.eventId));
+        }
+    }
+
     private void checkRelease(int device, long nowMicros) {
+        if (facts.vendorQueues.containsDevice(device)) {
+            checkVendorRelease(device, nowMicros);
+            return;
+        }
         DeviceStates states = facts.deviceStates;
         EventFacts event = states.curtailmentEvent[device];
         if (event == null

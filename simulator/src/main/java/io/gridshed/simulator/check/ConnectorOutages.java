@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.simulator.fault.ServerStep;
+import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import io.gridshed.simulator.history.ServerFaultRecord.Server;
 import java.util.HashMap;
@@ -20,13 +21,19 @@ final class ConnectorOutages {
     private final SetMultimap<String, Server> processesBySite = HashMultimap.create();
     private final Set<Server> startingProcesses = new HashSet<>();
     private final Map<String, RangeSet<Long>> periodsBySite = new HashMap<>();
+    private final RangeSet<Long> cloudOutages = TreeRangeSet.create();
 
     void addProcess(Server process) {
         processesBySite.put(process.site(), process);
     }
 
     RangeSet<Long> getPeriods(String transport, String region) {
-        return periodsBySite.getOrDefault(Server.formatConnectorSite(transport, region), TreeRangeSet.create());
+        RangeSet<Long> periods = TreeRangeSet.create(
+                periodsBySite.getOrDefault(Server.formatConnectorSite(transport, region), TreeRangeSet.create()));
+        if (transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND)) {
+            periods.addAll(cloudOutages);
+        }
+        return periods;
     }
 
     /** @param isImpaired whether, after {@code record}, a process is stopped or has a blocked link */
@@ -35,6 +42,8 @@ final class ConnectorOutages {
             startingProcesses.addAll(record.servers());
         } else if (record.action().equals(ServerFaultRecord.SERVER_READY)) {
             record.servers().forEach(startingProcesses::remove);
+        } else if (record.action().equals(DeviceStep.InterruptVendorCloud.ACTION)) {
+            cloudOutages.add(Range.closedOpen(record.startedMicros(), record.completedMicros()));
         }
         Predicate<Server> isDown = isImpaired.or(startingProcesses::contains);
         processesBySite.asMap().forEach((site, processes) -> {

@@ -5,6 +5,7 @@ import io.gridshed.simulator.history.DeviceLogRow;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.OperatorRecord;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * P6: a device that is exempt or opted out at its region is sent no curtailment and applies none, and if it is reachable and holds one, it applies a release in time. A device that opts
@@ -13,6 +14,9 @@ import java.util.Arrays;
 final class ExemptionChecker extends PromiseChecker {
     /** Since when the region has acknowledged the device's exemption or opt-out. */
     private final long[] exemptSinceMicros;
+
+    /** When the center first answered the device's exemption while no site was cut off, also with {@code pending}. */
+    private final long[] committedMicros;
 
     private final long[] optedOutSinceMicros;
 
@@ -32,6 +36,7 @@ final class ExemptionChecker extends PromiseChecker {
             DeviceFacts.Attributes attributes = facts.devices.getAttributes(device);
             return attributes.isExempt() || attributes.isOptedOut() ? 0 : RunFacts.NEVER;
         });
+        committedMicros = exemptSinceMicros.clone();
         facts.attempts.stream()
                 .filter(attempt -> attempt.action().equals(OperatorRecord.SET_EXEMPTION))
                 .forEach(this::addExemption);
@@ -40,6 +45,13 @@ final class ExemptionChecker extends PromiseChecker {
     private void addExemption(OperatorRecord attempt) {
         for (String deviceId : attempt.deviceIds()) {
             int device = facts.devices.getIndex(deviceId);
+            if (RunFacts.isCommitted(attempt)
+                    && facts.faults.areConnected(
+                            List.copyOf(facts.faults.getSites()),
+                            attempt.sentMicros(),
+                            attempt.receivedMicros() + RunFacts.RELEASE_TIMEOUT_MICROS)) {
+                committedMicros[device] = Math.min(committedMicros[device], attempt.receivedMicros());
+            }
             if (attempt.outcome() == OperatorRecord.Outcome.ACKNOWLEDGED
                     || facts.devices.getRegions(device).stream()
                             .allMatch(region -> RunFacts.isEffectiveIn(attempt, region))) {
@@ -100,7 +112,19 @@ final class ExemptionChecker extends PromiseChecker {
         }
     }
 
+    private void checkVendorRelease(int device, long nowMicros) {
+        if (!isReported[device] && facts.vendorQueues.isReleaseOverdue(device, committedMicros[device], nowMicros)) {
+            isReported[device] = true;
+            reportViolation(() -> "The vendor of device_id=%s was sent no release within 60 s of its exemption"
+                    .formatted(facts.devices.getDeviceId(device)));
+        }
+    }
+
     private void checkReleased(int device, long nowMicros) {
+        if (facts.vendorQueues.containsDevice(device)) {
+            checkVendorRelease(device, nowMicros);
+            return;
+        }
         if (!facts.deviceStates.holdsCurtailment[device]
                 || isReported[device]
                 || nowMicros - RunFacts.RELEASE_TIMEOUT_MICROS < exemptSinceMicros[device]) {
@@ -121,10 +145,10 @@ final class ExemptionChecker extends PromiseChecker {
                                 hasReleaseInTransit[device] ? "applied" : "was sent"));
     }
 
-    /** A charger's exemption is acknowledged only once it has confirmed its release, or its lease has expired. */
-    private void checkChargerStopped(int device, long nowMicros) {
+    /** The exemption of a charger, or of a vendor's device, is acknowledged only once it has confirmed its release, or its lease has expired. */
+    private void checkEquipmentStopped(int device, long nowMicros) {
         long sinceMicros = exemptSinceMicros[device];
-        if (nowMicros > sinceMicros && facts.devices.getAttributes(device).isCharger()) {
+        if (nowMicros > sinceMicros && facts.devices.getAttributes(device).isEquipment()) {
             checkCase(
                     !facts.deviceStates.isCurtailing[device],
                     () ->
@@ -134,7 +158,7 @@ final class ExemptionChecker extends PromiseChecker {
     }
 
     private void checkStopped(int device, long nowMicros) {
-        checkChargerStopped(device, nowMicros);
+        checkEquipmentStopped(device, nowMicros);
         long sinceMicros = optedOutSinceMicros[device];
         if (facts.deviceStates.isCurtailing[device] && nowMicros - RunFacts.TRANSIT_MICROS > sinceMicros) {
             reportViolation(() -> "device_id=%s is curtailed at time_us=%d, after its opt-out at time_us=%d"

@@ -41,6 +41,7 @@ public final class HistoryChecker {
                 checker.checkDeviceRow(device, row);
             }
             facts.deviceStates.applyRow(device, row, facts);
+            facts.vendorQueues.applyRow(device, row);
         });
         history.forEachRecord(HistoryFile.RESULT_ROWS, row -> checkers.forEach(checker -> checker.checkResultRow(row)));
         checkers.forEach(PromiseChecker::finishCheck);

@@ -42,6 +42,7 @@ final class RunFacts {
     final DeviceFacts devices;
     final DeviceStates deviceStates;
     final FaultTimeline faults;
+    final VendorQueues vendorQueues;
     final Map<String, EventFacts> events = new HashMap<>();
 
     RunFacts(HistorySource source) {
@@ -56,6 +57,7 @@ final class RunFacts {
         manifests = source.readRecords(HistoryFile.RESULTS);
         devices = new DeviceFacts(source, attemptsByRequestId);
         deviceStates = new DeviceStates(devices.getCount());
+        vendorQueues = new VendorQueues(this);
         faults = new FaultTimeline(run.nodes(), source.readRecords(HistoryFile.SERVER_FAULTS));
         for (OperatorRecord attempt : attempts) {
             String eventId = attempt.eventId();

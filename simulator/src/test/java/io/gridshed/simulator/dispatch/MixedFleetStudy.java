@@ -51,7 +51,7 @@ public final class MixedFleetStudy {
                         Arrays.stream(hold.ratios())
                                 .mapToObj(ratio -> "%.0f".formatted(100 * ratio))
                                 .collect(Collectors.joining(" ")));
-                loop.startNextDay(seed + 1000L * day);
+                loop.startNextDay(seed);
             }
         }
     }

@@ -1,35 +1,38 @@
 package io.gridshed.simulator.fleet;
 
-import io.gridshed.simulator.fleet.settings.NetworkSettings;
-import io.gridshed.simulator.history.ReferenceClock;
-import org.junit.jupiter.api.AfterEach;
-import io.gridshed.connector.cloud.HttpVendorApi;
-import java.net.URI;
-import org.junit.jupiter.api.io.TempDir;
-import io.gridshed.simulator.fleet.population.Population;
-import java.io.IOException;
-import io.gridshed.protocol.message.Action;
-import java.nio.file.Path;
-import io.gridshed.protocol.message.ComfortLimit;
-import org.junit.jupiter.api.BeforeEach;
-import io.gridshed.simulator.fleet.step.DeviceStep;
-import io.gridshed.client.config.ConnectorConfig;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import com.google.common.io.Closer;
-import io.gridshed.connector.vendor.Schedule;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.gridshed.simulator.history.HistoryWriter;
-import org.junit.jupiter.api.Test;
-import io.gridshed.server.cluster.FreePorts;
-import java.util.List;
-import io.gridshed.simulator.fleet.settings.TelemetrySettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Closer;
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.connector.cloud.HttpVendorApi;
 import io.gridshed.connector.cloud.VendorApi.BatchCommand;
 import io.gridshed.connector.cloud.VendorApi.Target;
 import io.gridshed.connector.cloud.VendorApi.UsageQuery;
 import io.gridshed.connector.cloud.VendorApi.UsageRange;
+import io.gridshed.connector.vendor.Schedule;
+import io.gridshed.protocol.message.Action;
+import io.gridshed.protocol.message.ComfortLimit;
+import io.gridshed.simulator.fleet.population.Population;
+import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.TelemetrySettings;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.ReferenceClock;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Calls a simulated cloud of two groups of five devices with the connector's HTTP client. */
 class SimulatedCloudTest {
@@ -48,12 +51,23 @@ class SimulatedCloudTest {
 
     @BeforeEach
     void startFleet(@TempDir Path directory) throws IOException {
-        Population population = FleetFixtures.createPopulation(1, 10, FLEET, new TelemetrySettings(300, 2), NetworkSettings.DEFAULT);
-        JsonNode settings = population.getVendorCloud(0).toConnectorSettings(FreePorts.(1));
+        Population population =
+                FleetFixtures.createPopulation(1, 10, FLEET, new TelemetrySettings(300, 2), NetworkSettings.DEFAULT);
+        JsonNode settings;
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            settings = population.getVendorCloud(0).toConnectorSettings(socket.getLocalPort());
+        }
         var node = new TestNode(population, -1);
         closer.register(node::close);
-        fleet = SimulatedFleet.startFleet(new FleetOptions(population, Shard.WHOLE_FLEET, node.writeCredentials(directory.resolve("credentials.csv")), null,
-                closer.register(HistoryWriter.createWriter(directory)), 2, false, List.of(new ConnectorConfig("acme", ConnectorConfig.VENDOR_CLOUD_KIND, settings, List.of()))));
+        fleet = SimulatedFleet.startFleet(new FleetOptions(
+                population,
+                Shard.WHOLE_FLEET,
+                node.writeCredentials(directory.resolve("credentials.csv")),
+                null,
+                closer.register(HistoryWriter.createWriter(directory)),
+                2,
+                false,
+                List.of(new ConnectorConfig("acme", ConnectorConfig.VENDOR_CLOUD_KIND, settings, List.of()))));
         closer.register(fleet::close);
         vendor = new HttpVendorApi(URI.create(settings.path("url").asText()), "key", new SimpleMeterRegistry());
         closer.register(vendor::close);
@@ -66,12 +80,21 @@ class SimulatedCloudTest {
 
     @Test
     void curtailsAndReleasesOnlyWholeGroups() throws Exception {
-        var schedule = new Schedule("E1", new Action.WaterHeaterShed(), ComfortLimit.APPLIANCE_DEFAULT, 0, ReferenceClock.getMicros() / 1000 + 900_000);
-        assertThatThrownBy(() -> vendor.sendCommand(new BatchCommand(List.of(new Target("d00000000", false, "1.2")), schedule, 0))).hasMessageContaining("status=400");
+        var schedule = new Schedule(
+                "E1",
+                new Action.WaterHeaterShed(),
+                ComfortLimit.APPLIANCE_DEFAULT,
+                0,
+                ReferenceClock.getMicros() / 1000 + 900_000);
+        assertThatThrownBy(() -> vendor.sendCommand(
+                        new BatchCommand(List.of(new Target("d00000000", false, "1.2")), schedule, 0)))
+                .hasMessageContaining("status=400");
 
         vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.2")), schedule, 0));
         awaitCurtailedCount(5);
-        assertThat(vendor.listChanges("").devices()).filteredOn(state -> state.isApplied() && schedule.equals(state.schedule())).hasSize(5);
+        assertThat(vendor.listChanges("").devices())
+                .filteredOn(state -> state.isApplied() && schedule.equals(state.schedule()))
+                .hasSize(5);
 
         vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.3")), null, 0));
         awaitCurtailedCount(0);
@@ -83,9 +106,15 @@ class SimulatedCloudTest {
         var query = new UsageQuery(300, List.of(new UsageRange("d00000000", untilMillis - 600_000)));
 
         assertThat(untilMillis).isLessThanOrEqualTo(ReferenceClock.getMicros() / 1000 - 300_000);
-        assertThat(vendor.queryUsage(query).series().getFirst().energyWattHours()).startsWith(300, 300);
+        assertThat(vendor.queryUsage(query).series().getFirst().energyWattHours())
+                .startsWith(300, 300);
 
         fleet.runStep(new DeviceStep.InterruptVendorCloud("acme", 3600), 0, null);
         assertThatThrownBy(() -> vendor.queryUsage(query)).hasMessageContaining("status=503");
+    }
+
+    private void awaitCurtailedCount(int expectedCount) {
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> fleet.getEventTruth("E1").curtailedCount() == expectedCount);
     }
 }
