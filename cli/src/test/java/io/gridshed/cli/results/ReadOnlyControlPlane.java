@@ -1,5 +1,6 @@
 package io.gridshed.cli.results;
 
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
@@ -37,6 +38,11 @@ interface ReadOnlyControlPlane extends ControlPlane {
     @Override
     default CompletableFuture<ControlResult> appendConfirmations(ConfirmationsEntry confirmations) {
         throw new UnsupportedOperationException("The verifier appends no confirmations");
+    }
+
+    @Override
+    default CompletableFuture<ControlResult> appendLoads(TimeSeries loads) {
+        throw new UnsupportedOperationException("The verifier appends no loads");
     }
 
     @Override

@@ -43,6 +43,8 @@ record EventPlanner(
         long leadMillis,
         long nowMillis) {
     private static final int SUPPLY_POINTS_PER_TIER = 8;
+    /** Without a day of readings, the present load counts as a measurement of this many hours. */
+    private static final int PRESENT_LOAD_HOURS = 2;
     /** The rotation window of a smaller share of the devices hardly changes the capacity. */
     private static final double MINIMUM_BURST_FRACTION = 0.2;
     /** A plan is repeated at this interval, in appliance hours, unless the event or its shortfall changes. */
@@ -94,6 +96,17 @@ record EventPlanner(
         return quoteSupply()
                 .addAllHourlyCapacityWatts(solver.computeHourlyWatts())
                 .setPlan(plan);
+    }
+
+    /** Returns the plan of an event without steps, as {@link #createQuote} would, but without its return. */
+    CapacityQuote.Builder quotePlan() {
+        return CapacityQuote.newBuilder()
+                .setPlan(createSolver(
+                                PlanSchedule.listGrids(spec, nowMillis, settings)
+                                        .getFirst(),
+                                Progress.NONE)
+                        .createPlan(getPeakWatts())
+                        .plan());
     }
 
     /** Returns the part of a quote that describes the start, and needs no plan. */
@@ -228,14 +241,17 @@ record EventPlanner(
             types.add(new TypeInputs(
                     type,
                     model.getTypeModel(type),
-                    model.getTypeModel(type).createForecast(grid.startMillis(), loadRatio),
+                    model.getTypeModel(type).createForecast(nowMillis, loadRatio),
+                    model.getLoadModel(type).hasHistory(nowMillis)
+                            ? Long.MAX_VALUE
+                            : nowMillis
+                                    + PRESENT_LOAD_HOURS
+                                            * settings.previewInterval().toMillis(),
                     trace,
-                    strata.sumRatedWatts(type, i -> strata.getMembers(i).getCardinality())
-                            / Math.max(
-                                    1,
-                                    strata.streamStrata(type)
-                                            .map(i -> strata.getMembers(i).getCardinality())
-                                            .sum()),
+                    strata.streamStrata(type)
+                            .map(i -> strata.getMembers(i).getCardinality())
+                            .sum(),
+                    strata.sumRatedWatts(type, i -> strata.getMembers(i).getCardinality()),
                     StratumResponse.getMinimumDutyFraction(type),
                     hours -> CommandedLoad.getNominalRatio(type, hours),
                     segmentCounts.stream()

@@ -1,12 +1,16 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateRatio;
+import io.gridshed.core.forecast.LoadModel;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.plan.TypeModel;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.SealedEvents;
+import io.gridshed.core.region.TimeSeriesStore;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +31,21 @@ final class FleetModel {
     private final List<TypeModel> typeModels = new ArrayList<>();
     private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
 
+    private final TimeSeries temperatures;
+
+    private FleetModel(FleetModel median, double loadErrors) {
+        System.arraycopy(median.lateRatios, 0, lateRatios, 0, lateRatios.length);
+        temperatures = median.temperatures;
+        settlingCurves.addAll(median.settlingCurves);
+        median.typeModels.forEach(model -> typeModels.add(model.withLoadErrors(loadErrors)));
+    }
+
     /**
      * @param previous supplies the fits whose measurements have not changed
      */
     FleetModel(RegionState region, DispatchSettings settings, @Nullable FleetModel previous) {
+
+        temperatures = region.getTimeSeries(TimeSeriesStore.TEMPERATURE);
         List<ControllerState> states = Stream.concat(
                         region.getEvents().reverse().stream()
                                 .map(RegionEvent::controllerState)
@@ -46,6 +61,12 @@ final class FleetModel {
             typeModels.add(TypeModel.fitModel(
                     type,
                     traces,
+                    LoadModel.fitModel(
+                            type,
+                            region.getTimeSeries(type.name()),
+                            temperatures,
+                            settings.previewInterval().toMillis(),
+                            previous == null ? null : previous.getLoadModel(type)),
                     settings.previewInterval().toMillis(),
                     previous == null ? null : previous.getTypeModel(type)));
             lateRatios[type.ordinal()] = states.stream()
@@ -74,6 +95,35 @@ final class FleetModel {
     /** Returns the {@link LateResponse} with which an event starts. */
     LateRatio getLateRatio(DeviceType type) {
         return lateRatios[type.ordinal()];
+    }
+
+    LoadModel getLoadModel(DeviceType type) {
+        return getTypeModel(type).getLoadModel();
+    }
+
+    TimeSeries getTemperatures() {
+        return temperatures;
+    }
+
+    /** Returns this model with every load {@code standardErrors} above its median forecast. */
+    FleetModel withLoadErrors(double standardErrors) {
+        return new FleetModel(this, standardErrors);
+    }
+
+    /** Returns the design of {@code survey} with the controllable power that is forecast for {@code timeMillis}. */
+    EventDesign forecastDesign(CandidateSurvey survey, long nowMillis, long timeMillis) {
+        EventDesign.Builder design = survey.design().toBuilder();
+        for (DeviceType type : survey.strata().listDeviceTypes()) {
+            double presentRatio = survey.strata().getSurveyedLoadRatio(type);
+            double changeRatio =
+                    getTypeModel(type).createForecast(nowMillis, presentRatio).getLoadRatio(timeMillis) - presentRatio;
+            survey.strata()
+                    .streamStrata(type)
+                    .mapToObj(design::getStrataBuilder)
+                    .forEach(stratum -> stratum.setControllableWatts(
+                            Math.max(0, stratum.getControllableWatts() + changeRatio * stratum.getRatedWatts())));
+        }
+        return design.build();
     }
 
     /** Returns the newest response to additions that was observed for the whole response timeout. */

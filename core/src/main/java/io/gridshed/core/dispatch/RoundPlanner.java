@@ -3,6 +3,8 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventAggregate;
@@ -12,6 +14,7 @@ import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
+import io.gridshed.core.region.TimeSeriesStore;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
@@ -54,7 +57,7 @@ public final class RoundPlanner {
         deferrals = new DeferredAdditions(state);
     }
 
-    /** Returns what the region could deliver for {@code spec}, from the present load of the devices that will be eligible. */
+    /** Returns what the region could deliver for {@code spec}, from the forecast load of the devices that will be eligible. */
     public CapacityQuote quoteCapacity(EventSpec spec, long nowMillis) {
         long selectionMillis = RoundSchedule.getSelectionMillis(spec);
         if (selectionMillis > nowMillis) {
@@ -63,25 +66,53 @@ public final class RoundPlanner {
                     spec,
                     survey,
                     selector.forecastAvailability(spec, survey, selectionMillis),
+                    getModel(nowMillis),
                     nowMillis,
                     EventPlanner::createQuote);
         }
         CandidateSurvey survey = selector.getSurvey(spec, nowMillis);
         return quoteSurvey(
-                spec, survey, selector.findAvailability(spec, survey, nowMillis), nowMillis, EventPlanner::createQuote);
+                spec,
+                survey,
+                selector.findAvailability(spec, survey, nowMillis),
+                getModel(nowMillis),
+                nowMillis,
+                EventPlanner::createQuote);
+    }
+
+    /** Returns the capacity of an event like {@code template} from each of the next whole hours. */
+    public CapacityForecast forecastCapacity(EventSpec template, long nowMillis) {
+        return new CapacityForecaster(
+                        selector,
+                        getModel(nowMillis),
+                        (spec, candidates, model) -> quoteSurvey(
+                                        spec,
+                                        candidates.survey(),
+                                        candidates.availability(),
+                                        model,
+                                        nowMillis,
+                                        EventPlanner::quotePlan)
+                                .getPlan(),
+                        template,
+                        settings.previewInterval().toMillis(),
+                        nowMillis)
+                .forecastCapacity();
     }
 
     private CapacityQuote quoteSurvey(
             EventSpec spec,
             CandidateSurvey survey,
             Availability availability,
+            FleetModel model,
             long nowMillis,
             Function<EventPlanner, CapacityQuote.Builder> createQuote) {
-        FleetModel model = getModel(nowMillis);
+        EventDesign design = RoundSchedule.getSelectionMillis(spec) > nowMillis
+                ? model.forecastDesign(survey, nowMillis, spec.getStartMillis())
+                : survey.design();
         DevicePools pools = DevicePools.createInitialPools(
                 survey.strata(), state.getRegistry().getUnits(), availability.toFinal());
-        SupplyCurve supply = pools.createSupplyCurve(
-                StratumResponse.createPriors(survey.design(), survey.strata(), model::getInitialRatio));
+        SupplyCurve supply =
+                pools.createSupplyCurve(StratumResponse.createPriors(design, survey.strata(), model::getInitialRatio));
         long leadMillis = RoundSchedule.computeLeadMillis(survey.strata(), model, settings);
         CapacityQuote.Builder quote = createQuote
                 .apply(new EventPlanner(state, model, settings, spec, pools, supply, leadMillis, nowMillis))
@@ -108,6 +139,7 @@ public final class RoundPlanner {
                     spec,
                     survey,
                     selector.findAvailability(spec, survey, nowMillis),
+                    getModel(nowMillis),
                     nowMillis,
                     EventPlanner::quoteSupply);
             quotedSurvey = survey;
@@ -335,10 +367,14 @@ public final class RoundPlanner {
                 .sum();
     }
 
-    /** Fits the model only if {@link #refreshSurvey} has not done so recently, so that a request does not wait for a fit. */
+    /** Fits the model only if {@link #refreshSurvey} has not done so recently or since an import of weather, so that a request seldom waits for a fit. */
     private FleetModel getModel(long nowMillis) {
         FleetModel known = newestModel;
-        return known != null && Math.abs(nowMillis - refreshMillis) < MODEL_LIFETIME_MILLIS ? known : fitModel();
+        return known != null
+                        && Math.abs(nowMillis - refreshMillis) < MODEL_LIFETIME_MILLIS
+                        && known.getTemperatures().equals(state.getTimeSeries(TimeSeriesStore.TEMPERATURE))
+                ? known
+                : fitModel();
     }
 
     private FleetModel fitModel() {

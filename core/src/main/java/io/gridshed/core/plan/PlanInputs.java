@@ -36,6 +36,7 @@ public record PlanInputs(
     /**
      * The devices of one type.
      *
+     * @param knownLoadUntilMillis after this time, {@code forecast} is only an assumption
      * @param trace the event's own, up to the present
      * @param minimumLoadRatio the least load ratio that counts as nominal load
      * @param commandedRatio the commanded load relative to the nominal one, by the hours in the event
@@ -46,8 +47,11 @@ public record PlanInputs(
             DeviceType type,
             TypeModel model,
             LoadForecast forecast,
+            long knownLoadUntilMillis,
             List<TracePoint> trace,
-            double meanRatedWatts,
+            int candidateCount,
+            double candidateRatedWatts,
+
             double minimumLoadRatio,
             DoubleUnaryOperator commandedRatio,
             double[] segmentWatts,

@@ -62,6 +62,15 @@ final class PlanRun {
                 inputs.hourMillis());
     }
 
+    /** Returns the rebound of the released devices in the last step. */
+    double getReboundWatts() {
+        return sumTypes(TypeRun::getStepReboundWatts);
+    }
+
+    double computeStandardErrorWatts(int step) {
+        return Math.sqrt(sumTypes(type -> type.computeVariance(step)));
+    }
+
     /** Returns whether the last step missed its target. */
     boolean hasShortfall() {
         return missingWatts > TOLERANCE_WATTS;
@@ -76,9 +85,7 @@ final class PlanRun {
         headroomWatts = policy.hasCommandLimit()
                 ? inputs.commandLimit()
                                 .computeLimitWatts(
-                                        peakWatts,
-                                        sumTypes(type -> type.getRotatedWatts(step)),
-                                        sumTypes(TypeRun::getStepReboundWatts))
+                                        peakWatts, sumTypes(type -> type.getRotatedWatts(step)), getReboundWatts())
                         - sumTypes(type -> type.getCommandedWatts(step))
                 : Double.POSITIVE_INFINITY;
         types.forEach(type -> type.prepareAdditions(step));

@@ -19,16 +19,19 @@ public final class PlanSolver {
     private static final double SPARE_FRACTION = 0.15;
 
     private static final double UNMEASURED_SPARE_FRACTION = 0.25;
-    /** Further devices are spare, up to {@link #MAXIMUM_CONTROL_SPARE_FRACTION}, while the standard error would exceed this share of the target. */
-    private static final double STANDARD_ERROR_FRACTION = 0.025;
+    /** The shed is a difference of curtailment and rebound, so both errors grow with the rebound, as a multiple of the target. */
+    private static final double SPARE_FRACTION_PER_REBOUND = 0.2;
+    /** {@link #SPARE_FRACTION} covers this much rebound, which opt-outs alone can cause. */
+    private static final double COVERED_REBOUND_RATIO = 0.3;
+    /** A search lowers the target by this ratio until it holds. A far lower one can fail again, at its limit on commanded load. */
+    private static final double DESCENT_RATIO = 0.7;
 
-    private static final double MAXIMUM_CONTROL_SPARE_FRACTION = 0.35;
+    private static final double PRECISION_FRACTION = 0.002;
     /** A wider rotation window ends curtailments early, so it must raise the capacity by this ratio. */
     private static final double WINDOW_GAIN_RATIO = 1.03;
     /** A difference between the measured and the simulated shed counts as far as it exceeds this many standard errors. */
     private static final double CORRECTION_STANDARD_ERRORS = 2;
 
-    private static final int BISECTION_COUNT = 12;
     private static final int MAXIMUM_HOUR_COUNT = 48;
     private static final int SAMPLES_PER_HOUR = 48;
 
@@ -40,8 +43,6 @@ public final class PlanSolver {
     private final double unmeasuredFraction;
     /** No step can shed more. */
     private final double maximumWatts;
-    /** The variance of the load of all usable devices at the end, if each is either off or at its rated power. */
-    private double loadVariance;
 
     /** A plan up to the event's end, with the devices after its first step and after its last. */
     public record Solution(EventPlan.Builder plan, ReturnModel first, ReturnModel last) {}
@@ -70,8 +71,7 @@ public final class PlanSolver {
                     + type.rotation().reusableWatts()[0]
                     + type.lateWatts()[grid.eventStepCount() - 1];
             double typeLoadWatts = typeAssignedWatts + peakShedRatio * supplyWatts;
-            double endRatio = Math.min(1, type.forecast().getLoadRatio(grid.endMillis()));
-            loadVariance += endRatio * (1 - endRatio) * type.meanRatedWatts() * supplyWatts;
+
             loadWatts += typeLoadWatts;
             unmeasuredWatts += typeLoadWatts * computeUnmeasuredFraction(type);
             initialTypes.add(new TypeRun(type, replay.cohorts(), grid, inputs.hourMillis())
@@ -99,6 +99,8 @@ public final class PlanSolver {
         double expectedWatts = findCapacityWatts(Policy.UNRESTRICTED, findUpperBoundWatts(targetWatts));
         var policy = new Policy(computeSpareFraction(expectedWatts), true);
         double sustainedWatts = findCapacityWatts(policy, expectedWatts);
+        var sustained = new PlanRun(inputs, initialTypes, policy, sustainedWatts);
+        var _ = countHeldSteps(sustained, sustainedWatts);
         double excessiveWatts = sustainedWatts + (1 - SUSTAINABLE_FRACTION) * expectedWatts;
         var excessive = new PlanRun(inputs, initialTypes, policy, excessiveWatts);
         var _ = countHeldSteps(excessive, excessiveWatts);
@@ -109,6 +111,7 @@ public final class PlanSolver {
                 .setRotationWindowFraction(windowFraction)
                 .setExpectedCapacityWatts(expectedWatts)
                 .setSustainedCapacityWatts(sustainedWatts)
+                .setStandardErrorWatts(sustained.computeStandardErrorWatts(grid.eventStepCount() - 1))
                 .setIsCommandLimited(excessive.isCommandLimited())
                 .setSustainableUntilMillis(grid.getStartMillis(heldStepCount))
                 .setHasShortfall(heldStepCount < grid.eventStepCount())
@@ -163,7 +166,7 @@ public final class PlanSolver {
         for (double fraction : fractions.subList(1, fractions.size())) {
             List<TypeRun> types =
                     initialTypes.stream().map(type -> type.withWindow(fraction)).toList();
-            double trialWatts = Math.max(WINDOW_GAIN_RATIO * bestWatts, Math.scalb(upperBoundWatts, -BISECTION_COUNT));
+            double trialWatts = Math.max(WINDOW_GAIN_RATIO * bestWatts, PRECISION_FRACTION * upperBoundWatts);
             if (trialWatts > 0
                     && countHeldSteps(new PlanRun(inputs, types, policy, trialWatts), trialWatts)
                             == grid.eventStepCount()) {
@@ -175,12 +178,15 @@ public final class PlanSolver {
         return bestFraction;
     }
 
-    /** With s spare devices for each used one, the variance of the measured shed is {@code loadVariance / s}. */
     private double computeSpareFraction(double expectedWatts) {
-        double errorWatts = STANDARD_ERROR_FRACTION * expectedWatts / (1 + MAXIMUM_CONTROL_SPARE_FRACTION);
-        return Math.max(
-                SPARE_FRACTION + UNMEASURED_SPARE_FRACTION * unmeasuredFraction,
-                Math.min(MAXIMUM_CONTROL_SPARE_FRACTION, loadVariance / Math.max(1, errorWatts * errorWatts)));
+        var run = new PlanRun(inputs, initialTypes, Policy.UNRESTRICTED, expectedWatts);
+        var _ = countHeldSteps(run, expectedWatts);
+        return SPARE_FRACTION
+                + Math.hypot(
+                        UNMEASURED_SPARE_FRACTION * unmeasuredFraction,
+                        SPARE_FRACTION_PER_REBOUND
+                                * Math.max(
+                                        0, run.getReboundWatts() / Math.max(1, expectedWatts) - COVERED_REBOUND_RATIO));
     }
 
     private TypeResponse getResponse(TypeInputs type) {
@@ -197,14 +203,16 @@ public final class PlanSolver {
         double lowWatts = 0;
         double highWatts = upperBoundWatts;
         double trialWatts = upperBoundWatts;
-        for (int i = 0; i <= BISECTION_COUNT && lowWatts < highWatts; i++) {
+        while (highWatts - lowWatts > PRECISION_FRACTION * highWatts
+                && highWatts > PRECISION_FRACTION * upperBoundWatts) {
             if (countHeldSteps(new PlanRun(inputs, initialTypes, policy, trialWatts), trialWatts)
                     == grid.eventStepCount()) {
                 lowWatts = trialWatts;
             } else {
                 highWatts = trialWatts;
             }
-            trialWatts = (lowWatts + highWatts) / 2;
+            trialWatts =
+                    lowWatts == 0 && policy.hasCommandLimit() ? DESCENT_RATIO * highWatts : (lowWatts + highWatts) / 2;
         }
         return lowWatts;
     }
@@ -233,8 +241,8 @@ public final class PlanSolver {
         long elapsedMillis = type.trace().isEmpty() ? 0 : type.trace().getLast().getElapsedMillis();
         return (double) IntStream.range(0, grid.eventStepCount())
                         .mapToLong(grid::getMiddleMillis)
-                        .filter(timeMillis ->
-                                !type.model().isMeasured(elapsedMillis + timeMillis - grid.startMillis(), timeMillis))
+                        .filter(timeMillis -> !type.model().isMeasured(elapsedMillis + timeMillis - grid.startMillis())
+                                || timeMillis > type.knownLoadUntilMillis())
                         .count()
                 / grid.eventStepCount();
     }

@@ -1,12 +1,13 @@
 package io.gridshed.core.plan;
 
+import io.gridshed.core.forecast.LoadModel;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.plan.proto.TracePoint;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a region's events have shown about one device type. It is a function of their committed traces. Immutable. */
+/** What a region's events and readings have shown about one device type. It is a function of the committed state. Immutable. */
 public final class TypeModel {
     /** A higher rate is a single incident, such as an imported list, and does not continue. */
     private static final double MAXIMUM_OPT_OUTS_PER_HOUR = 0.3;
@@ -16,10 +17,20 @@ public final class TypeModel {
     private final DeviceType type;
     private final List<WeightedTrace> traces;
     private final ResponseFit.Result fit;
-    private final DailyProfile profile;
+    private final LoadModel load;
+    private final double loadErrors;
     private final long measuredMillis;
 
-    private TypeModel(DeviceType type, List<WeightedTrace> traces, double hourMillis) {
+    private TypeModel(TypeModel fitted, LoadModel load, double loadErrors) {
+        type = fitted.type;
+        traces = fitted.traces;
+        fit = fitted.fit;
+        measuredMillis = fitted.measuredMillis;
+        this.load = load;
+        this.loadErrors = loadErrors;
+    }
+
+    private TypeModel(DeviceType type, List<WeightedTrace> traces, LoadModel load, double hourMillis) {
         this.type = type;
         this.traces = traces;
         TypeResponse defaults = TypeResponse.getDefault(
@@ -39,7 +50,8 @@ public final class TypeModel {
                 estimateOptOutsPerHour(traces, defaults.optOutsPerHour(), hourMillis),
                 defaults.uniformity());
         fit = new ResponseFit(prior, traces, hourMillis).fitResponse();
-        profile = new DailyProfile(traces, hourMillis);
+        this.load = load;
+        loadErrors = 0;
         measuredMillis = traces.stream()
                 .mapToLong(WeightedTrace::getMeasuredMillis)
                 .max()
@@ -47,16 +59,20 @@ public final class TypeModel {
     }
 
     /**
-     * Returns the model that follows from {@code traces}, which is {@code previous} if that rests on the same points.
+     * Returns the model that follows from {@code traces}, with the fit of {@code previous} if that rests on the same points.
      *
      * @param hourMillis the length of an appliance hour
      */
     public static TypeModel fitModel(
-            DeviceType type, List<ResponseTrace> traces, long hourMillis, @Nullable TypeModel previous) {
+            DeviceType type,
+            List<ResponseTrace> traces,
+            LoadModel load,
+            long hourMillis,
+            @Nullable TypeModel previous) {
         List<WeightedTrace> selected = WeightedTrace.selectTraces(traces);
         return previous != null && previous.traces.equals(selected)
-                ? previous
-                : new TypeModel(type, selected, (double) hourMillis);
+                ? new TypeModel(previous, load, 0)
+                : new TypeModel(type, selected, load, (double) hourMillis);
     }
 
     /** @param loadRatio the present one, which matters only before any event */
@@ -73,14 +89,23 @@ public final class TypeModel {
         return fit.gainError();
     }
 
-    /** Returns whether an event has measured this type for {@code elapsedMillis}, and its load at the time of day of {@code timeMillis}. */
-    boolean isMeasured(long elapsedMillis, long timeMillis) {
-        return elapsedMillis <= measuredMillis && profile.isMeasured(timeMillis);
+    /** Returns whether an event has measured this type for {@code elapsedMillis}. */
+    boolean isMeasured(long elapsedMillis) {
+        return elapsedMillis <= measuredMillis;
+    }
+
+    public LoadModel getLoadModel() {
+        return load;
+    }
+
+    /** Returns this model with a load that is {@code standardErrors} above the median forecast. */
+    public TypeModel withLoadErrors(double standardErrors) {
+        return new TypeModel(this, load, standardErrors);
     }
 
     /** Returns a forecast that starts from {@code loadRatio} at {@code originMillis}. */
     public LoadForecast createForecast(long originMillis, double loadRatio) {
-        return profile.createForecast(originMillis, loadRatio);
+        return load.createForecast(originMillis, loadRatio, loadErrors);
     }
 
     private static double estimateOptOutsPerHour(List<WeightedTrace> traces, double priorPerHour, double hourMillis) {

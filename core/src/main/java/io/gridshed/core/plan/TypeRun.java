@@ -29,6 +29,7 @@ final class TypeRun {
     private double[][] additionSurvivals = {};
     private double stepReboundWatts;
     private double usedLateWatts;
+    private double selectedWatts;
     private double rotatedRatedWatts;
     // This step's additions per rated watt that is taken, already advanced to its end.
     private List<Curtailed> unusedCohorts = List.of();
@@ -152,6 +153,21 @@ final class TypeRun {
         }
     }
 
+    /** Returns the sampling variance of the shed of the devices that this run has selected, against the other candidates. */
+    double computeVariance(int step) {
+        double loadRatio = Math.min(1, intervals.get(step).loadRatio());
+        double meanWatts = inputs.candidateRatedWatts() / Math.max(1, inputs.candidateCount());
+        return loadRatio
+                * (1 - loadRatio)
+                * meanWatts
+                * selectedWatts
+                * (1
+                        + selectedWatts
+                                / Math.max(
+                                        1 + meanWatts,
+                                        inputs.candidateRatedWatts() + inputs.lateWatts()[step] - selectedWatts));
+    }
+
     double getReusableWatts(int step) {
         return reusableWatts[step];
     }
@@ -167,6 +183,7 @@ final class TypeRun {
     /** Adds what was taken from both supplies since {@link #prepareAdditions}. */
     void commitAdditions(int step) {
         addCohorts(unusedCohorts, unused.takenWatts);
+        selectedWatts += unused.takenWatts;
         if (reusable.takenWatts > 0) {
             addCohorts(reusedCohorts, reusable.takenWatts);
             double remainingFraction = Math.max(0, 1 - reusable.takenWatts / reusableWatts[step]);

@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.proto.EventSpec;
 
@@ -9,6 +10,11 @@ import io.gridshed.core.region.proto.EventSpec;
 public interface CapacityQuoter {
     /** Is called on any node and on several threads, after a read barrier. It may scan the registry. */
     CapacityQuote quoteCapacity(EventSpec spec);
+
+    /** Previews an event like {@code template} from each of the next hours. */
+    default CapacityForecast forecastCapacity(EventSpec template) {
+        return CapacityForecast.getDefaultInstance();
+    }
 
     /** Returns, without computing, the last quote for an emergency of the whole region. It has no capacity if there is none. */
     default CapacityQuote getStandingQuote() {

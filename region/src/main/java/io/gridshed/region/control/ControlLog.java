@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.SealPlanner;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.EventRevision;
@@ -140,6 +141,11 @@ public final class ControlLog implements ControlPlane {
                     .setReadingIntervalSeconds(readingIntervalSeconds);
             appendEntry(entry -> entry.setSealEvents(seal)).join();
         }
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendLoads(TimeSeries loads) {
+        return appendEntry(entry -> entry.setLoads(loads));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
@@ -23,4 +24,7 @@ public interface ControlPlane extends ControlReplica {
 
     /** Commits the next version of the candidate table, and completes once {@link #getState} shows it. */
     CompletableFuture<ControlResult> appendPresence(PresenceEntry presence);
+
+    /** Commits hourly loads of one device type. Repeating them changes nothing. */
+    CompletableFuture<ControlResult> appendLoads(TimeSeries loads);
 }

@@ -1,6 +1,7 @@
 package io.gridshed.region.control;
 
 import io.gridshed.core.dispatch.DispatchSettings;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -165,6 +166,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return control.appendRound(round);
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendLoads(TimeSeries loads) {
+        return control.appendLoads(loads);
     }
 
     @Override

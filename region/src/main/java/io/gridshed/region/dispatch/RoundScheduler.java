@@ -10,6 +10,7 @@ import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundQueue;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.RegionEvent;
@@ -136,6 +137,11 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     @Override
     public CapacityQuote quoteCapacity(EventSpec spec) {
         return planner.quoteCapacity(spec, control.getRegionTimeMillis());
+    }
+
+    @Override
+    public CapacityForecast forecastCapacity(EventSpec template) {
+        return planner.forecastCapacity(template, control.getRegionTimeMillis());
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.region.control.ControlPlane;
+import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
@@ -32,6 +33,7 @@ public final class RegionReadings implements AutoCloseable {
     private final ReplicatedLog log;
     private final UploadPipeline uploads;
     private final MeterMonitor meters;
+    private final LoadHistoryCommitter loads;
 
     private final TaskRunner tasks;
 
@@ -53,6 +55,12 @@ public final class RegionReadings implements AutoCloseable {
         stateMachine = new ReadingsStateMachine(grid, store, results, pins);
         log = storage.startLog().apply(stateMachine);
         meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
+        loads = new LoadHistoryCommitter(
+                control,
+                stateMachine,
+                context.config().getRegion(context.node().site()).timeZone(),
+                RoundScheduler.readSettings(context).previewInterval().toMillis(),
+                context.timeSource()::getMonotonicNanos);
         context.metrics().gauge("gridshed.meters.disqualified", meters, MeterMonitor::countDisqualifiedDevices);
         context.metrics()
                 .gauge(
@@ -139,6 +147,7 @@ public final class RegionReadings implements AutoCloseable {
     private void surveyMeters() {
         if (log.awaitReady().isDone()) {
             meters.surveyMetersIfDue(log.getStatus().appliedIndex());
+            loads.commitLoadsIfDue(log.getStatus().appliedIndex());
         }
     }
 

@@ -2,6 +2,7 @@ package io.gridshed.region.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.ControlEntry;
@@ -58,6 +59,11 @@ public abstract class FakeControlPlane implements ControlPlane {
     @Override
     public CompletableFuture<ControlResult> appendRound(RoundEntry round) {
         return CompletableFuture.completedFuture(applyNextEntry(createEntry().setRound(round)));
+    }
+
+    @Override
+    public CompletableFuture<ControlResult> appendLoads(TimeSeries loads) {
+        return CompletableFuture.completedFuture(applyNextEntry(createEntry().setLoads(loads)));
     }
 
     @Override

@@ -189,7 +189,9 @@ public abstract class Appliance implements Cloneable {
      * has the model's daily shape, but is not continuous with the state at the origin.
      */
     public final int getHistoryWattHours(long startMillis, int intervalSeconds) {
-        double trueWatts = getHistoryMeanWatts(startMillis, intervalSeconds);
+        double trueWatts = isUnpowered(startMillis + intervalSeconds * 500L)
+                ? 0
+                : getHistoryMeanWatts(startMillis, intervalSeconds);
         double watts = meter == null ? trueWatts : meter.getHistoryWatts(startMillis, intervalSeconds, trueWatts);
         return toWattHours(watts, intervalSeconds);
     }
@@ -229,7 +231,7 @@ public abstract class Appliance implements Cloneable {
     }
 
     final void startStep() {
-        baselinePowerWatts = (float) decideBaselinePowerWatts();
+        baselinePowerWatts = applyOutage(decideBaselinePowerWatts());
         updatePower();
     }
 
@@ -337,12 +339,31 @@ public abstract class Appliance implements Cloneable {
         updatePower();
     }
 
+    private float applyOutage(double watts) {
+        return !behavior.powerOutages().isEmpty() && isUnpowered(stepEndMillis - clock.getStepMillis())
+                ? 0
+                : (float) watts;
+    }
+
+    private boolean isUnpowered(long atMillis) {
+        for (int i = 0; i < behavior.powerOutages().size(); i++) {
+            BehaviorSettings.PowerOutage outage = behavior.powerOutages().get(i);
+            double elapsedHours = clock.getHour(atMillis) - outage.startHour();
+            if (elapsedHours >= 0
+                    && elapsedHours < outage.durationH()
+                    && drawUniform(i, "power outage") < outage.fraction()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean isReleasePending() {
         return actuator != null && actuator.getAction() == null;
     }
 
     private void updatePower() {
-        powerWatts = (float) decidePowerWatts(baselinePowerWatts);
+        powerWatts = applyOutage(decidePowerWatts(baselinePowerWatts));
         if (actuator != null) {
             actuator.recordPower(timeMillis, powerWatts);
         }

@@ -77,6 +77,10 @@ public final class ApplianceModel {
         });
     }
 
+    public double getOutdoorCelsius(long timeMillis) {
+        return weather.getOutdoorCelsius(clock.getHour(timeMillis));
+    }
+
     /** Keeps the meter faults that have a {@code start_at_s} from starting before {@link #startTimeline}. */
     public void deferTimeline() {
         timeline.setStartMillis(TimelineStart.NOT_STARTED);

@@ -15,6 +15,7 @@ import java.util.Map;
  *
  * @param timeFactor appliance seconds per wall second
  * @param startHour the appliances' time of day when the run starts
+ * @param powerOutages the times in which appliances draw nothing
  * @param thermostatOverrideRateByHour probability that a resident overrides during each hour of a curtailment
  * @param confirmWithoutShedFraction the share of devices that ignore every curtailment
  * @param enrolledKwErrorByRegion factor between the enrolled and the true rated power
@@ -27,6 +28,7 @@ public record BehaviorSettings(
         Double timeFactor,
         Double startHour,
         Weather.Settings weather,
+        List<PowerOutage> powerOutages,
         List<Double> thermostatOverrideRateByHour,
         double confirmWithoutShedFraction,
         Map<String, Double> enrolledKwErrorByRegion,
@@ -45,6 +47,7 @@ public record BehaviorSettings(
             1.0,
             DEFAULT_START_HOUR,
             Weather.Settings.DEFAULT,
+            List.of(),
             List.of(),
             0,
             Map.of(),
@@ -67,6 +70,19 @@ public record BehaviorSettings(
         }
     }
 
+    /**
+     * A time in which {@code fraction} of the appliances, and their baselines, draw nothing.
+     *
+     * @param startHour counts from the midnight before the run, so it is negative on earlier days
+     */
+    public record PowerOutage(double startHour, double durationH, Double fraction) {
+        public PowerOutage {
+            checkArgument(durationH > 0, "duration_h=%s must be positive", durationH);
+            fraction = requireNonNullElse(fraction, 1.0);
+            checkFraction("fraction", fraction);
+        }
+    }
+
     public BehaviorSettings {
         timeFactor = requireNonNullElse(timeFactor, 1.0);
         checkArgument(
@@ -77,6 +93,7 @@ public record BehaviorSettings(
         startHour = requireNonNullElse(startHour, DEFAULT_START_HOUR);
         checkArgument(startHour >= 0 && startHour < 24, "start_hour=%s is outside [0, 24)", startHour);
         weather = requireNonNullElse(weather, Weather.Settings.DEFAULT);
+        powerOutages = List.copyOf(requireNonNullElse(powerOutages, List.of()));
         thermostatOverrideRateByHour = List.copyOf(requireNonNullElse(thermostatOverrideRateByHour, List.of()));
         thermostatOverrideRateByHour.forEach(rate -> checkFraction("thermostat_override_rate_by_hour", rate));
         checkFraction("confirm_without_shed_fraction", confirmWithoutShedFraction);

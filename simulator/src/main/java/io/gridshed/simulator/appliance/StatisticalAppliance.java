@@ -54,7 +54,7 @@ final class StatisticalAppliance extends ParametricAppliance {
     /** Evaluates the model once per slot, because a storm needs hundreds of millions of readings. */
     @Override
     public void fillHistory(long startMillis, int intervalSeconds, int[] wattHours, int count) {
-        if (!hasExactMeter()) {
+        if (!hasExactMeter() || !behavior.powerOutages().isEmpty()) {
             super.fillHistory(startMillis, intervalSeconds, wattHours, count);
             return;
         }

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.dispatch;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
@@ -90,6 +91,18 @@ record LoopFleet(
 
     LoopFleet withClouds(LoopCloud.Mix mix) {
         return new LoopFleet(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, mix);
+    }
+
+    /** Returns this fleet with other values for some keys of {@code behavior}. */
+    LoopFleet withBehavior(Map<String, Object> values) {
+        ObjectNode changed = Mappers.JSON.valueToTree(behavior);
+        changed.setAll((ObjectNode) Mappers.JSON.valueToTree(values));
+        return new LoopFleet(
+                loadModel,
+                deviceTypes,
+                Mappers.JSON.convertValue(changed, BehaviorSettings.class),
+                meters,
+                zeroThermostatFraction);
     }
 
     ApplianceModel createModel(long seed, long originMillis) {

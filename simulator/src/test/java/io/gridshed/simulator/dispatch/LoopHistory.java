@@ -3,11 +3,12 @@ package io.gridshed.simulator.dispatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.simulator.appliance.Appliance;
 import java.util.BitSet;
-import java.util.List;
+import java.util.function.IntFunction;
 
 /** The readings that a closed loop's devices uploaded before its origin. */
-record LoopHistory(List<LoopDevice> devices, BitSet zeroMeterDevices) implements ReadingSource {
+record LoopHistory(IntFunction<Appliance> getAppliance, BitSet zeroMeterDevices) implements ReadingSource {
     private static final int INTERVAL_SECONDS = 300;
 
     @Override
@@ -18,11 +19,13 @@ record LoopHistory(List<LoopDevice> devices, BitSet zeroMeterDevices) implements
     @Override
     public ReadingBlock readBlock(ReadingQuery query) {
         var block = new ReadingBlock(query, INTERVAL_SECONDS);
-        for (int deviceIndex = query.firstDeviceIndex(); deviceIndex < query.endDeviceIndex(); deviceIndex++) {
+        for (int deviceIndex = query.findNextDevice(0);
+                deviceIndex < query.endDeviceIndex();
+                deviceIndex = query.findNextDevice(deviceIndex + 1)) {
             var wattHours = new int[block.getIntervalCount()];
             if (!zeroMeterDevices.get(deviceIndex)) {
-                devices.get(deviceIndex)
-                        .appliance
+                getAppliance
+                        .apply(deviceIndex)
                         .fillHistory(query.startMillis(), INTERVAL_SECONDS, wattHours, wattHours.length);
             }
             block.addReadings(deviceIndex, 0, wattHours, 0, wattHours.length, 0);

@@ -13,13 +13,17 @@ import io.gridshed.core.dispatch.RoundPlanner;
 import io.gridshed.core.dispatch.RoundSchedule;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
+import io.gridshed.core.forecast.LoadSurveyor;
+import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.MeterSurveyor;
+import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.region.TimeSeriesStore;
 import io.gridshed.core.region.proto.AdvanceTimeEntry;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
@@ -35,12 +39,14 @@ import io.gridshed.core.selection.RoundCompactor;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.random.RandomStream;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongToDoubleFunction;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -167,12 +173,45 @@ final class LoopRegion {
 
     /** Excludes the meters that a day of history shows to be faulty. Call at the origin. */
     void qualifyMeters() {
-        var history = new LoopHistory(devices, zeroMeterDevices);
+        var history = new LoopHistory(deviceIndex -> devices.get(deviceIndex).appliance, zeroMeterDevices);
         var survey = MeterSurveyor.surveyMeters(state.getRegistry(), history, 1, nowMillis, () -> {});
         disqualifiedDevices.or(survey.copyDisqualifiedDevices());
         devicesWithHistory.or(survey.copyDevicesWithHistory());
         observations.setDevicesWithHistory(devicesWithHistory);
         observations.setDisqualifiedDevices(disqualifiedDevices);
+    }
+
+    /** Commits the hourly loads of the history that this region's devices have in {@code model}. */
+    void commitLoads(ApplianceModel model, long startMillis, int hourCount) {
+        commitLoads(
+                new LoopHistory(
+                        deviceIndex -> model.createAppliance(
+                                firstDeviceNumber + deviceIndex,
+                                state.getRegistry().getDeviceType(deviceIndex),
+                                name),
+                        zeroMeterDevices),
+                startMillis,
+                hourCount);
+    }
+
+    void commitLoads(ReadingSource readings, long startMillis, int hourCount) {
+        new LoadSurveyor(
+                        state.getRegistry(),
+                        disqualifiedDevices::get,
+                        readings,
+                        settings.previewInterval().toMillis())
+                .surveyHours(1, startMillis, hourCount, ZoneOffset.UTC)
+                .forEach(loads -> applyEntry(createEntry().setLoads(loads)));
+    }
+
+    /** Commits a temperature for each of {@code hourCount} hours from {@code startMillis}. */
+    void importWeather(long startMillis, int hourCount, LongToDoubleFunction getCelsius) {
+        var series = TimeSeries.newBuilder().setName(TimeSeriesStore.TEMPERATURE);
+        for (int hour = 0; hour < hourCount; hour++) {
+            long timeMillis = startMillis + hour * settings.previewInterval().toMillis();
+            series.addTimeMillis(timeMillis).addValues((float) getCelsius.applyAsDouble(timeMillis));
+        }
+        applyChange(RegistryChange.newBuilder().setPutTemperatures(series));
     }
 
     /** Discards the planner's caches, as a change of leader does, and after a restart the observations too. */
@@ -203,6 +242,15 @@ final class LoopRegion {
                 setOptOut(deviceIndex, false);
             }
         }
+    }
+
+    /** Skips to {@code seconds} before {@code timeMillis}, runs until then, and commits the presence. */
+    void reportAllDevices(long timeMillis, int seconds) {
+        nowMillis = timeMillis - 1000L * seconds;
+        while (nowMillis < timeMillis) {
+            runTick();
+        }
+        commitPresence();
     }
 
     void setOptOut(int deviceIndex, boolean isOptedOut) {

@@ -1,14 +1,12 @@
 package io.gridshed.simulator.dispatch;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
-import io.gridshed.simulator.appliance.BehaviorSettings;
+import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.random.RandomStream;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +16,12 @@ import java.util.stream.IntStream;
 
 /** Runs a 4-hour emergency on each day of a season. Days differ in appliances, weather, start and duration limit. */
 final class QuoteStudy {
+    static final Map<String, Object> VARYING_WEATHER =
+            Map.of("high_celsius", List.of(31, 40), "range_celsius", List.of(8, 14));
+    /** The standard deviation of the offset between a day's imported forecast and its weather. */
+    static final double WEATHER_ERROR_CELSIUS = 1.2;
+
+    private static final int READING_HOUR_COUNT = 14 * 24;
     private static final int START_SECONDS = 30;
     private static final int EVENT_MINUTES = 240;
     private static final int INTERVAL_MINUTES = 15;
@@ -177,33 +181,39 @@ final class QuoteStudy {
     }
 
     private ClosedLoop createLoop(Day day, int deviceCount) {
-        ObjectNode behavior = Mappers.JSON.valueToTree(fleet.behavior());
-        behavior.put("time_factor", timeFactor)
-                .put("start_hour", day.startHour() - START_SECONDS * timeFactor / 3600.0)
-                .putObject("weather")
-                .put("high_celsius", day.highCelsius())
-                .put("range_celsius", day.rangeCelsius());
-        var loop = new ClosedLoop(
-                new LoopFleet(
-                        fleet.loadModel(),
-                        fleet.deviceTypes(),
-                        Mappers.JSON.convertValue(behavior, BehaviorSettings.class),
-                        fleet.meters(),
-                        0),
-                regionFractions,
-                deviceCount,
-                day.seed(),
-                ClosedLoop.DEFAULT_ORIGIN_MILLIS + day.seed() * ClosedLoop.DAY_MILLIS + toMillis(60 * day.startHour()));
-        loop.regions.forEach((name, region) -> {
-            List<ControllerState> history = historyByRegion.get(name);
-            history.subList(Math.max(0, history.size() - HISTORY_DAY_COUNT), history.size())
-                    .forEach(region::addEarlierEvent);
+        LoopFleet timed = fleet.withBehavior(
+                Map.of("time_factor", timeFactor, "start_hour", day.startHour() - START_SECONDS * timeFactor / 3600.0));
+        LoopFleet today = timed.withBehavior(
+                Map.of("weather", Map.of("high_celsius", day.highCelsius(), "range_celsius", day.rangeCelsius())));
+        long midnightMillis = ClosedLoop.DEFAULT_ORIGIN_MILLIS + day.seed() * ClosedLoop.DAY_MILLIS;
+        long originMillis = midnightMillis + toMillis(60 * day.startHour());
+        var loop = new ClosedLoop(today, regionFractions, deviceCount, day.seed(), originMillis);
+        ApplianceModel earlier =
+                timed.withBehavior(Map.of("weather", VARYING_WEATHER)).createModel(day.seed(), originMillis);
+        ApplianceModel present = today.createModel(day.seed(), originMillis);
+        double errorCelsius = WEATHER_ERROR_CELSIUS * new RandomStream(day.seed(), 0, "weather error").nextGaussian();
+        long readingsStartMillis = midnightMillis - toMillis(60 * READING_HOUR_COUNT);
+        loop.regions.values().forEach(region -> {
+            addEarlierEvents(region);
             region.presenceRoundCount = 10;
             region.qualifyMeters();
+            region.commitLoads(earlier, readingsStartMillis, READING_HOUR_COUNT);
+            region.importWeather(
+                    readingsStartMillis,
+                    READING_HOUR_COUNT + 48,
+                    timeMillis -> timeMillis < midnightMillis
+                            ? earlier.getOutdoorCelsius(timeMillis)
+                            : present.getOutdoorCelsius(timeMillis) + errorCelsius);
         });
         loop.putProgram(Program.newBuilder().setMaxEventDurationMillis(toMillis(60 * day.limitHours())));
         loop.runUntil(START_SECONDS);
         return loop;
+    }
+
+    void addEarlierEvents(LoopRegion region) {
+        List<ControllerState> history = historyByRegion.get(region.name);
+        history.subList(Math.max(0, history.size() - HISTORY_DAY_COUNT), history.size())
+                .forEach(region::addEarlierEvent);
     }
 
     private long toMillis(int applianceMinutes) {
