@@ -2,8 +2,15 @@
 
 import hashlib
 from collections import defaultdict
+from fractions import Fraction
 
 from history import History, Json, READING_INTERVAL_S, get_site, parse_time
+
+
+def get_share(participant: Json, offset: int) -> Fraction:
+    """Returns the event's share of an interval that the row does not exclude."""
+    shares = [share for share in participant.get("interval_shares", []) if share["start"] <= offset < share["end"]]
+    return Fraction(shares[-1]["own_weight"], shares[-1]["total_weight"]) if shares else Fraction(1)
 
 
 def check_versions(history: History) -> None:
@@ -186,14 +193,15 @@ def check_readings(history: History) -> None:
                 )
                 for time in owned:
                     if time in values:
-                        credited[device_id, time].append((event_id, manifest["region"]))
+                        share = get_share(participant, (time - start) // READING_INTERVAL_S)
+                        credited[device_id, time].append((event_id, manifest["region"], share))
                     elif time in acknowledged[device_id] and not any(
                         device_id in request.body["device_ids"]
                         for request in history.requests["move"] + history.requests["remove"]
                     ):
                         history.check_case("P7 a result has each acknowledged reading", False, event_id, device_id, time)
     for key, events in credited.items():
-        history.check_case("P7 an interval counts for one event", len(events) == 1, key, events)
+        history.check_case("P7 an interval counts once in total", sum(share for _, _, share in events) <= 1, key, events)
     for event_id, entries in history.event_curtailments.items():
         for device_id, region in {(entry["device_id"], get_site(entry)) for entry in entries} if windows else ():
             history.check_case("A commanded device has a row", device_id in treated[event_id], event_id, device_id, region)

@@ -5,6 +5,7 @@ import io
 import re
 from collections import Counter, defaultdict
 from datetime import datetime, timezone
+from fractions import Fraction
 
 from harness import READING_INTERVAL_S, report_check, require_condition, wait_until
 from mqtt_fleet import Device
@@ -63,8 +64,14 @@ def request_results(cluster, event_ids):
     return versions
 
 
+def get_share(participant, offset):
+    """Returns the event's share of an interval that the row does not exclude."""
+    shares = [share for share in participant["interval_shares"] if share["start"] <= offset < share["end"]]
+    return Fraction(shares[-1]["own_weight"], shares[-1]["total_weight"]) if shares else 1
+
+
 def check_credits(cluster, devices, moved_ids, versions):
-    """Returns the tuples (event_id, region, period) that credit each pair (device_id, interval_start)."""
+    """Returns the tuples (event_id, region, period, share) that credit each pair (device_id, interval_start)."""
     owners, spans, windows = defaultdict(list), defaultdict(set), defaultdict(set)
     for manifest, rows in versions:
         parameters = manifest["parameters"]
@@ -79,13 +86,18 @@ def check_credits(cluster, devices, moved_ids, versions):
                     windows[key].add(manifest["event_id"])
                 if offset in row["offsets"] and not any(part["start"] <= offset < part["end"] for part in excluded):
                     owners[key].append(
-                        (manifest["event_id"], manifest["region"], "window" if 0 <= offset < window_count else "ramp")
+                        (
+                            manifest["event_id"],
+                            manifest["region"],
+                            "window" if 0 <= offset < window_count else "ramp",
+                            get_share(row["participant"], offset),
+                        )
                     )
     report_check(
         cluster,
-        "no interval counts twice",
+        "the shares of each credited interval sum to one",
         len(owners),
-        [f"{key} {value}" for key, value in owners.items() if len(value) > 1],
+        [f"{key} {value}" for key, value in owners.items() if sum(owner[3] for owner in value) != 1],
     )
 
     outcomes, violations = Counter(), []

@@ -1,6 +1,7 @@
 /** @file The intervals of a device's proof, each with its contribution to the row's shed. */
 
 const IMPOSSIBLE_FLAG = 4;
+const INTERVAL_COUNT_SHIFT = 8;
 /** @type {[bit: number, label: string][]} */
 const READING_FLAGS = [
   [2, "Conflict"],
@@ -11,7 +12,8 @@ const READING_FLAGS = [
 ];
 
 /**
- * Returns the intervals of the window, and those around it that have a reading. `shedWh` is absent if one does not count.
+ * Returns the intervals of the window, and those around it that have a reading. A long row is one interval.
+ * `shedWh` is absent if one does not count.
  *
  * @param {Api.DeviceProof} proof
  * @param {Api.VerificationParameters} parameters
@@ -30,14 +32,26 @@ export function listProofIntervals(
     [windowCount + (parameters.event?.ramp_out_interval_count ?? 0), "Ramp-out"],
   ];
   const indexesByOffset = new Map(readings.interval_offsets.map((offset, index) => [offset, index]));
-  return [...rampInBaselines, ...baselines]
-    .map((/** @type {number | null} */ baselineWh, position) => {
-      const offset = position - rampInBaselines.length;
+  const allBaselines = [...rampInBaselines, ...baselines];
+  const getIntervalCount = (/** @type {number} */ offset) =>
+    Math.max(1, (readings.flags[indexesByOffset.get(offset) ?? -1] ?? 0) >> INTERVAL_COUNT_SHIFT);
+  const offsets = [];
+  for (let offset = -rampInBaselines.length; offset < baselines.length; offset += getIntervalCount(offset)) {
+    offsets.push(offset);
+  }
+  return offsets
+    .map((offset) => {
+      const end = offset + getIntervalCount(offset);
+      /** @type {(number | null)[]} */
+      const parts = allBaselines.slice(offset + rampInBaselines.length, end + rampInBaselines.length);
+      const baselineWh = parts.includes(null) ? null : parts.reduce((sum, part) => Number(sum) + Number(part), 0);
       const index = indexesByOffset.get(offset) ?? -1;
       const meteredWh = readings.energy_wh[index];
       const flags = readings.flags[index] ?? 0;
-      const period = periods.find(([endOffset]) => offset < endOffset)?.[1] ?? "Rebound";
-      const isExcluded = row.participant.excluded_intervals.some(({ start, end }) => start <= offset && offset < end);
+      const periodOffset = offset < 0 && end > 0 && windowCount > 0 ? 0 : offset;
+      const period = periods.find(([endOffset]) => periodOffset < endOffset)?.[1] ?? "Rebound";
+      const share = computeShare(row.participant, offset, end);
+      const isExcluded = share === 0;
       const exclusions = [
         isExcluded && "Not credited to this event",
         !row.participant.treated && "Control group",
@@ -48,14 +62,43 @@ export function listProofIntervals(
       const isCounted = period !== "Rebound" && exclusions.length === 0 && !(flags & IMPOSSIBLE_FLAG);
       return {
         timeMillis: startMillis + offset * intervalMillis,
+        endMillis: startMillis + end * intervalMillis,
         period,
         baselineWh: baselineWh ?? undefined,
         meteredWh,
-        shedWh: isCounted ? Number(baselineWh) - Number(meteredWh) : undefined,
-        notes: [...exclusions, ...READING_FLAGS.filter(([bit]) => flags & bit).map(([, label]) => label)],
+        shedWh: isCounted ? share * (Number(baselineWh) - Number(meteredWh)) : undefined,
+        notes: [
+          ...exclusions,
+          ...(end > offset + 1 ? [`Reading of ${(end - offset) * parameters.interval_seconds} s`] : []),
+          ...(share > 0 && share < 1 ? [`${(100 * share).toFixed(1)}% credited to this event`] : []),
+          ...READING_FLAGS.filter(([bit]) => flags & bit).map(([, label]) => label),
+        ],
       };
     })
     .filter(({ period, meteredWh }) => period === "Event" || meteredWh !== undefined);
+}
+
+/**
+ * Returns the event's share of a reading that covers the offsets from `start` to `end`, exclusive.
+ *
+ * @param {Api.Participant} participant
+ * @param {number} start
+ * @param {number} end
+ */
+function computeShare(participant, start, end) {
+  if (participant.excluded_intervals.some((range) => range.start <= start && end <= range.end)) {
+    return 0;
+  }
+  const shares = (participant.interval_shares ?? []).filter((share) => share.start < end && start < share.end);
+  const maxPrecedence = Math.max(...shares.map((share) => share.precedence));
+  let ownWeight = 0;
+  let totalWeight = 0;
+  for (const share of shares.filter(({ precedence }) => precedence === maxPrecedence)) {
+    const overlapCount = Math.min(end, share.end) - Math.max(start, share.start);
+    ownWeight += overlapCount * share.own_weight;
+    totalWeight += overlapCount * share.total_weight;
+  }
+  return totalWeight === 0 ? 1 : ownWeight / totalWeight;
 }
 
 /**

@@ -47,6 +47,11 @@ export function flattenRow({ participant, ...row }) {
       ramp_in_shed_wh: row.ramps.ramp_in_shed_wh,
       ramp_out_shed_wh: row.ramps.ramp_out_shed_wh,
     }),
+    ...(participant.interval_shares && {
+      interval_shares: participant.interval_shares
+        .map((share) => `${share.start}..${share.end}:${share.own_weight}/${share.total_weight}:${share.precedence}`)
+        .join(" "),
+    }),
   };
 }
 
@@ -69,8 +74,17 @@ export function fetchRowsAsCsv(context, event, version, reportProgress) {
     const { rows } = await context.api.readJson(`${getVersionPath(manifest)}/pages/${index}/rows`);
     return rows.map((row) => {
       // Regions may differ in their format version, and every line needs the same columns.
-      const { metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh, ...columns } = flattenRow(row);
-      return { ...eventColumns, ...columns, metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh };
+      const { metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh, interval_shares, ...columns } =
+        flattenRow(row);
+      return {
+        ...eventColumns,
+        ...columns,
+        metering,
+        handover_seconds,
+        ramp_in_shed_wh,
+        ramp_out_shed_wh,
+        interval_shares,
+      };
     });
   });
 }

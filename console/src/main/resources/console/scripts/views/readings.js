@@ -23,18 +23,18 @@ export function renderReadings(context, proof, { parameters, region }) {
   const sumWh = sumValues(intervals, ({ period, shedWh }) => (period === "Event" ? shedWh : 0));
   const rampSumWh = sumValues(intervals, ({ shedWh }) => shedWh) - sumWh;
   const chart = new Chart(
-    startMillis,
-    (intervals.at(-1)?.timeMillis ?? startMillis) + intervalMillis,
+    intervals.find(({ period }) => period === "Event")?.timeMillis ?? startMillis,
+    intervals.at(-1)?.endMillis ?? startMillis + intervalMillis,
     intervals.flatMap(({ baselineWh, meteredWh }) => [baselineWh ?? 0, meteredWh ?? 0]),
   );
   /** @type {(key: "baselineWh" | "meteredWh") => Point[][]} */
   const getSteps = (key) =>
-    intervals.map(({ timeMillis, [key]: value }) =>
+    intervals.map(({ timeMillis, endMillis: untilMillis, [key]: value }) =>
       value === undefined
         ? []
         : [
             [timeMillis, value],
-            [timeMillis + intervalMillis, value],
+            [untilMillis, value],
           ],
     );
   const historyCount = proof.readings.interval_offsets.filter((offset) => offset < 0).length;

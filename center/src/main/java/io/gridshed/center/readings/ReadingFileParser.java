@@ -10,7 +10,7 @@ import io.gridshed.client.readings.ReadingRows;
 import io.gridshed.client.readings.ReadingRows.Quality;
 import io.gridshed.client.readings.ReadingRows.Row;
 import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.readings.EnergySplit;
+import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingMarkers;
@@ -31,9 +31,6 @@ import java.util.function.Function;
 final class ReadingFileParser {
     /** Few enough that each region's corrections fit into one batch, and so apply atomically. */
     static final int MAX_CORRECTION_COUNT = 40_000;
-
-    /** Splitting a longer interval evenly would move most of an event's shed out of its window. */
-    private static final int MAX_ROW_SECONDS = 3600;
 
     /** What the first reading of a row can take in a chunk, beyond the one byte that each of its readings takes. */
     private static final int MAX_EXTRA_ROW_BYTES = 4;
@@ -148,19 +145,14 @@ final class ReadingFileParser {
             runPartition = grid.getPartition(firstInterval);
             run.setDeviceId(deviceId).setFirstLine(row.lineNumber()).setReadingsPerRow(readingCount);
         }
+        long marker = ReadingMarkers.createRowMarker(firstInterval, readingCount, runQuality == Quality.ESTIMATED);
         for (int offset = 0; offset < readingCount; offset++) {
             long startMillis = grid.getStartMillis(firstInterval + offset);
             if (options.isCorrection()) {
                 checkCorrection(new ReadingKey(deviceId, startMillis), row.lineNumber());
             }
-            int partWattHours = (int) EnergySplit.getPartWattHours(wattHours, offset, readingCount);
             verify(
-                    chunk.tryAdd(
-                            startMillis,
-                            partWattHours,
-                            0,
-                            0,
-                            runQuality == Quality.ESTIMATED ? ReadingMarkers.ESTIMATE_INDEX : 0),
+                    chunk.tryAdd(startMillis, wattHours, 0, 0, marker),
                     "line=%s does not fit its chunk",
                     row.lineNumber());
         }
@@ -216,11 +208,11 @@ final class ReadingFileParser {
     private int countReadings(Row row) {
         int gridSeconds = options.grid().getIntervalSeconds();
         int rowSeconds = row.intervalSeconds();
-        if (rowSeconds % gridSeconds != 0 || rowSeconds > MAX_ROW_SECONDS) {
+        if (rowSeconds % gridSeconds != 0 || rowSeconds > LongRow.MAX_SECONDS) {
             throw reader.createError(
                     row.lineNumber(),
                     "interval_seconds=%d must be a multiple of the cluster's reading_interval_s=%d, and at most %d"
-                            .formatted(rowSeconds, gridSeconds, MAX_ROW_SECONDS));
+                            .formatted(rowSeconds, gridSeconds, LongRow.MAX_SECONDS));
         }
         return rowSeconds / gridSeconds;
     }

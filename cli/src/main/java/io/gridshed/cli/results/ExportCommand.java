@@ -6,6 +6,7 @@ import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultResponses.Evidence;
 import io.gridshed.client.results.ResultsClient;
+import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.PublishedManifest;
@@ -150,7 +151,8 @@ final class ExportCommand extends OperatorCommand {
                                 readings.intervalOffsets()[index],
                                 offset ->
                                         parameters.computeIntervalStart(offset).toString()))
-                        .addNumber(parameters.intervalSeconds())
+                        .addNumber((long) parameters.intervalSeconds()
+                                * ReadingFlags.getIntervalCount(readings.flags()[index]))
                         .addNumber(readings.energyWh()[index])
                         .addText(ResultText.formatReadingFlags(readings.flags()[index]))
                         .endRow();

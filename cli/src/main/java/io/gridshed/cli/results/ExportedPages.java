@@ -3,6 +3,7 @@ package io.gridshed.cli.results;
 import com.google.common.hash.HashCode;
 import com.google.common.io.Closer;
 import io.gridshed.client.csv.CsvReader;
+import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.MerkleTree;
 import io.gridshed.core.results.RegionalManifest;
@@ -194,14 +195,20 @@ final class ExportedPages implements Closeable {
                     (start.getEpochSecond() - parameters.windowStart().getEpochSecond()) / parameters.intervalSeconds();
             long wattHours = cursor.columns.get(3).getLong();
             Integer flags = READING_FLAGS.get(cursor.columns.get(4).getOptionalText());
+            long seconds = cursor.columns.get(2).getLong();
             if (flags == null
                     || wattHours != (int) wattHours
                     || !parameters.computeIntervalStart((int) offset).equals(start)
-                    || cursor.columns.get(2).getLong() != parameters.intervalSeconds()) {
+                    || seconds <= 0
+                    || seconds > Math.max(LongRow.MAX_SECONDS, parameters.intervalSeconds())
+                    || seconds % parameters.intervalSeconds() != 0) {
                 throw cursor.createFinding("the reading of device_id=" + deviceId
                         + " is off the interval grid, out of range, or has unknown flags");
             }
-            builder.acceptReading((int) offset, (int) wattHours, flags);
+            builder.acceptReading(
+                    (int) offset,
+                    (int) wattHours,
+                    ReadingFlags.addIntervalCount(flags, (int) seconds / parameters.intervalSeconds()));
         }
         DeviceReadings readings = builder.buildReadings(row.participant().deviceIndex());
         if (!readings.computeInputHash().equals(row.inputHash())) {

@@ -7,12 +7,14 @@ import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.client.results.ResultsClient;
+import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -146,22 +148,45 @@ final class ProofCommand extends OperatorCommand {
         }
         for (int index = 0; index < readings.intervalOffsets().length; index++) {
             int offset = readings.intervalOffsets()[index];
-            int position = offset - parameters.computeMeasuredRange().start();
-            Double baselineWh = position >= 0 && position < baselinesWh.size() ? baselinesWh.get(position) : null;
-            boolean isExcluded = proof.row().participant().excludedIntervals().stream()
-                    .anyMatch(range -> range.countIntervalsWithin(offset, offset + 1) > 0);
+            int intervalCount = ReadingFlags.getIntervalCount(readings.flags()[index]);
+            int position = offset + baselinesWh.size() - proof.baselineWh().size();
+            IntervalShare share = proof.row().participant().computeShare(offset, offset + intervalCount);
             out.printf(
                     format,
                     OffsetDateTime.ofInstant(parameters.computeIntervalStart(offset), parameters.timeZone()),
-                    isExcluded ? "excluded" : parameters.findPeriod(offset),
+                    share.ownWeight() == 0 ? "excluded" : parameters.findPeriod(offset, offset + intervalCount),
                     readings.energyWh()[index],
-                    baselineWh == null ? "" : String.format(Locale.ROOT, "%.3f", baselineWh),
-                    ResultText.formatReadingFlags(readings.flags()[index]));
+                    formatBaseline(baselinesWh, position, intervalCount),
+                    formatNotes(readings.flags()[index], share, parameters));
         }
         out.printf("%nMerkle path from the leaf %s%n", RowCodec.hashRow(proof.row()));
         proof.merklePath()
                 .forEach(
                         step -> out.printf("  %-5s %s%n", step.isSiblingLeft() ? "left" : "right", step.siblingHash()));
         out.println();
+    }
+
+    /** Returns the sum of {@code intervalCount} baselines from {@code start}, or the empty string if one is undefined. */
+    private static String formatBaseline(List<@Nullable Double> baselinesWh, int start, int intervalCount) {
+        double sumWh = 0;
+        for (int position = start; position < start + intervalCount; position++) {
+            Double baselineWh = position >= 0 && position < baselinesWh.size() ? baselinesWh.get(position) : null;
+            if (baselineWh == null) {
+                return "";
+            }
+            sumWh += baselineWh;
+        }
+        return String.format(Locale.ROOT, "%.3f", sumWh);
+    }
+
+    private static String formatNotes(int flags, IntervalShare share, VerificationParameters parameters) {
+        String notes = ResultText.formatReadingFlags(flags);
+        if (ReadingFlags.getIntervalCount(flags) > 1) {
+            notes += " interval_seconds=" + ReadingFlags.getIntervalCount(flags) * parameters.intervalSeconds();
+        }
+        if (share.ownWeight() > 0 && share.ownWeight() < share.totalWeight()) {
+            notes += " share=" + share.ownWeight() + "/" + share.totalWeight();
+        }
+        return notes.strip();
     }
 }

@@ -23,6 +23,7 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
@@ -265,7 +266,7 @@ class ReadingsCommandTest {
     @Test
     void reportsAConflictWithARowThatCrossesAPartitionBoundary() throws IOException {
         Instant midnight = START.truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(3));
-        String file = HEADER + "e,%s,3600,1200\ne,%s,300,7\n".formatted(midnight.minusSeconds(1800), midnight);
+        String file = HEADER + "e,%s,3600,1200\ne,%s,3600,7\n".formatted(midnight.minusSeconds(1800), midnight);
 
         assertThat(sendFile(file, "readings", "import").output()).contains("1 counted, 0 repeated, 1 conflicted");
     }
@@ -307,7 +308,7 @@ class ReadingsCommandTest {
     }
 
     @Test
-    void flagsTheReadingsOfASplitRow() throws IOException {
+    void keepsALongRowWhole() throws IOException {
         Instant start = START.minus(Duration.ofDays(6));
         sendFile(HEADER + "e,%s,3600,1200\n".formatted(start), "readings", "import");
         int device = control.getState().getRegistry().findDeviceIndex("e");
@@ -321,11 +322,13 @@ class ReadingsCommandTest {
                         start.toEpochMilli(),
                         start.plusSeconds(300).toEpochMilli()));
 
-        assertThat(block.getFlags(device, 0)).isEqualTo(ReadingFlags.PRESENT | ReadingFlags.SPLIT);
+        assertThat(block.findCountingRow(device, 0))
+                .returns(12, LongRow::intervalCount)
+                .returns(1200, LongRow::wattHours);
     }
 
     @Test
-    void splitsALongIntervalAmongItsMissingReadings() throws IOException {
+    void countsALongRowUntilItsFinerSeriesIsComplete() throws IOException {
         sendFile(HEADER + formatRow("g", 300, "101"), "readings", "import");
         String file = HEADER.replace("_wh", "_kwh") + "f,%s,900,0.452\ng,%s,900,0.452\n".formatted(START, START);
 
@@ -333,6 +336,8 @@ class ReadingsCommandTest {
         assertThat(sendFile(file, "readings", "import").output()).contains("0 counted, 2 repeated, 0 conflicted");
 
         assertThat(readValues("f")).containsExactly(150, 151, 151);
+        assertThat(readValues("g")).containsExactly(150, 151, 151);
+        sendFile(HEADER + formatRow("g", 0, "175") + formatRow("g", 600, "176"), "readings", "import");
         assertThat(readValues("g")).containsExactly(175, 101, 176);
     }
 

@@ -324,11 +324,11 @@ class ResultVersionsTest {
     }
 
     /**
-     * Under a day-matching method every credited interval earns exactly 1000 Wh, so the sums count intervals. By sha256sum,
-     * the draws of the two shared hours fall on commanded minute 19 of 50 and 31 of 60, both of the later event.
+     * Under a day-matching method every credited interval earns exactly 1000 Wh, so the sums count intervals. In the two shared
+     * hours, the first event has 10 of 50 and 30 of 60 curtailed minutes.
      */
     @Test
-    void creditsEachIntervalToOneOfSeveralOverlappingEvents() throws IOException {
+    void dividesEachIntervalAmongOverlappingEvents() throws IOException {
         startCluster("north");
         List<Integer> devices = CANDIDATES.subList(0, 4);
         north.startEvent("E1", Duration.ofMinutes(150), 0, devices.subList(0, 3));
@@ -343,9 +343,9 @@ class ResultVersionsTest {
                 .map(reading -> new Reading(reading.deviceIndex(), reading.hour(), reading.hour() < 0 ? 1000 : 0))
                 .toList());
 
-        assertThat(computeShedByDevice("E1", devices)).containsExactly(3000L, 2000L, 2000L, null);
-        assertThat(computeShedByDevice("E2", devices)).containsExactly(null, 1000L, null, null);
-        assertThat(computeShedByDevice("E3", devices)).containsExactly(null, null, 2000L, 2000L);
+        assertThat(computeShedByDevice("E1", devices)).containsExactly(3000L, 2200L, 2500L, null);
+        assertThat(computeShedByDevice("E2", devices)).containsExactly(null, 800L, null, null);
+        assertThat(computeShedByDevice("E3", devices)).containsExactly(null, null, 1500L, 2000L);
     }
 
     @Test

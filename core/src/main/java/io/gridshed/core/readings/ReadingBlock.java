@@ -3,16 +3,24 @@ package io.gridshed.core.readings;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to a {@link ReadingQuery}: a dense table of its devices by intervals. {@code intervalOffset} counts from the
  * query's start. Adding readings in log order deduplicates them, and those of other devices are ignored.
- * Not thread-safe while it is being filled.
+ * Where a {@link LongRow} counts, it hides the values on the grid. Not thread-safe while it is being filled.
  */
 public final class ReadingBlock {
     /** Fewer readings are added faster one by one. */
     private static final int MIN_BULK_COUNT = 4;
+
+    /** In {@link #flags}: a long row counts instead of the cell's own value. */
+    private static final int HIDDEN = 64;
 
     private final ReadingQuery query;
     private final int intervalCount;
@@ -22,6 +30,12 @@ public final class ReadingBlock {
     private final long[] readingsIndexes;
     private final byte[] flags;
     private final byte[] missingFlags;
+
+    /** The intervals that the arrays hold before and after those of the query. */
+    private final int marginCount;
+
+    private final Map<Integer, LongRows> longRowsByDevice = new HashMap<>();
+    private @Nullable LongRow[] countingRows = new LongRow[0];
 
     /** Creates a block in which every reading is missing. */
     public ReadingBlock(ReadingQuery query, int intervalSeconds) {
@@ -40,6 +54,104 @@ public final class ReadingBlock {
         readingsIndexes = new long[appliedIndexes.length];
         flags = new byte[cellCount];
         missingFlags = new byte[intervalCount];
+        marginCount = 0;
+    }
+
+    private ReadingBlock(ReadingQuery query, ReadingBlock widened, int marginCount) {
+        this.query = query;
+        this.marginCount = marginCount;
+        intervalCount = widened.intervalCount - 2 * marginCount;
+        energyWattHours = widened.energyWattHours;
+        curtailedSeconds = widened.curtailedSeconds;
+        appliedIndexes = widened.appliedIndexes;
+        readingsIndexes = widened.readingsIndexes;
+        flags = widened.flags;
+        missingFlags = widened.missingFlags;
+    }
+
+    /**
+     * Returns the block that {@code store} fills, with the long rows that count. If one extends beyond the query, a second, wider
+     * read shows whether a finer series covers it, so that the answer for an interval does not depend on the query's range.
+     */
+    public static ReadingBlock readBlock(ReadingQuery query, int intervalSeconds, Consumer<ReadingBlock> store) {
+        var block = new ReadingBlock(query, intervalSeconds);
+        store.accept(block);
+        ReadingBlock complete = block.hasRowBeyondQuery() ? readWithMargins(query, intervalSeconds, store) : block;
+        complete.longRowsByDevice.values().forEach(LongRows::applyRows);
+        return complete;
+    }
+
+    private static ReadingBlock readWithMargins(ReadingQuery query, int intervalSeconds, Consumer<ReadingBlock> store) {
+        int marginCount = LongRow.countMarginIntervals(intervalSeconds);
+        var widened = new ReadingBlock(query.withMargins(marginCount * 1000L * intervalSeconds), intervalSeconds);
+        store.accept(widened);
+        var block = new ReadingBlock(query, widened, marginCount);
+        widened.longRowsByDevice.forEach((deviceIndex, rows) ->
+                rows.getRows().forEach(row -> block.getLongRows(deviceIndex).addRow(row.shiftStart(-marginCount))));
+        return block;
+    }
+
+    private boolean hasRowBeyondQuery() {
+        return longRowsByDevice.values().stream()
+                .flatMap(rows -> rows.getRows().stream())
+                .anyMatch(row -> row.start() < 0 || row.getEnd() > intervalCount);
+    }
+
+    /** Returns all long rows of a device, whether they count or not. */
+    public LongRows getLongRows(int deviceIndex) {
+        return longRowsByDevice.computeIfAbsent(deviceIndex, _ -> new LongRows(this, deviceIndex));
+    }
+
+    public boolean hasCountingRows() {
+        return countingRows.length > 0;
+    }
+
+    /** Returns the long row that counts in an interval, or null if none does. */
+    public @Nullable LongRow findCountingRow(int deviceIndex, int intervalOffset) {
+        return hasCountingRows() ? countingRows[getCell(deviceIndex, intervalOffset)] : null;
+    }
+
+    /** Makes {@code row} count in each of its intervals. */
+    public void setCountingRow(int deviceIndex, LongRow row) {
+        if (!hasCountingRows()) {
+            countingRows = new LongRow[flags.length];
+        }
+        for (int offset = Math.max(0, row.start()); offset < Math.min(intervalCount, row.getEnd()); offset++) {
+            int cell = getCell(deviceIndex, offset);
+            countingRows[cell] = row;
+            flags[cell] |= (byte) HIDDEN;
+        }
+    }
+
+    /** Returns an interval's value on the grid, also if a long row hides it or it lies in a margin. */
+    public Optional<LongRows.Series> findGridValue(int deviceIndex, int intervalOffset) {
+        int cell = getCell(deviceIndex, 0) + intervalOffset;
+        return intervalOffset < -marginCount
+                        || intervalOffset >= intervalCount + marginCount
+                        || (flags[cell] & ~HIDDEN) == 0
+                ? Optional.empty()
+                : Optional.of(new LongRows.Series(energyWattHours[cell], flags[cell] & ~HIDDEN));
+    }
+
+    /** Adds one interval's copy of a long row, in log order. A correction replaces the interval's earlier value on the grid. */
+    public void addLongRow(int deviceIndex, int intervalOffset, LongRow row) {
+        if (query.containsDevice(deviceIndex)) {
+            getLongRows(deviceIndex).addRow(row);
+            if (row.hasFlag(ReadingFlags.CORRECTED)) {
+                flags[getCell(deviceIndex, intervalOffset)] = 0;
+            }
+        }
+    }
+
+    void markConflict(int deviceIndex, int startOffset, int endOffset) {
+        for (int offset = Math.max(0, startOffset); offset < Math.min(intervalCount, endOffset); offset++) {
+            LongRow row = findCountingRow(deviceIndex, offset);
+            if (row == null) {
+                flags[getCell(deviceIndex, offset)] |= (byte) ReadingFlags.CONFLICT;
+            } else {
+                countingRows[getCell(deviceIndex, offset)] = row.withConflict();
+            }
+        }
     }
 
     public ReadingQuery getQuery() {
@@ -52,12 +164,18 @@ public final class ReadingBlock {
 
     /** Returns the {@link ReadingFlags} of a reading, 0 if it is missing. */
     public int getFlags(int deviceIndex, int intervalOffset) {
-        return flags[getCell(deviceIndex, intervalOffset)];
+        LongRow row = findCountingRow(deviceIndex, intervalOffset);
+        return row == null
+                ? flags[getCell(deviceIndex, intervalOffset)]
+                : ReadingFlags.addIntervalCount(row.flags(), row.intervalCount());
     }
 
-    /** Returns the energy, negative for export. It has no meaning unless the reading is present. */
+    /** Returns the energy, negative for export, or a long row's mean per interval. It has no meaning unless the reading is present. */
     public int getEnergyWattHours(int deviceIndex, int intervalOffset) {
-        return energyWattHours[getCell(deviceIndex, intervalOffset)];
+        LongRow row = findCountingRow(deviceIndex, intervalOffset);
+        return row == null
+                ? energyWattHours[getCell(deviceIndex, intervalOffset)]
+                : row.computeMeanWattHours(intervalOffset);
     }
 
     /** Returns for how long the device reported that it was curtailed in the interval. */
@@ -103,9 +221,15 @@ public final class ReadingBlock {
                     offset >= 0 && ReadingFlags.isUsable(flags[firstCell + Objects.checkIndex(offset, intervalCount)]);
             values[i] = isUsable ? energyWattHours[firstCell + offset] : unusableValue;
         }
+        for (int i = 0; hasCountingRows() && i < intervalOffsets.length; i++) {
+            LongRow row = intervalOffsets[i] < 0 ? null : countingRows[firstCell + intervalOffsets[i]];
+            if (row != null) {
+                values[i] = row.computeMeanWattHours(intervalOffsets[i]);
+            }
+        }
     }
 
-    /** Returns how many readings from {@code intervalOffset} on have the same flags, at least 1. */
+    /** Returns how many readings from {@code intervalOffset} on have the same flags, at least 1. No long row may count there. */
     public int countEqualFlags(int deviceIndex, int intervalOffset) {
         int cell = getCell(deviceIndex, intervalOffset);
         int endCell = cell + intervalCount - intervalOffset;
@@ -125,7 +249,7 @@ public final class ReadingBlock {
     }
 
     private boolean acceptsValue(int cell, boolean isEstimate) {
-        return flags[cell] == 0 || (!isEstimate && holdsEstimate(cell));
+        return (flags[cell] & ~HIDDEN) == 0 || (!isEstimate && holdsEstimate(cell));
     }
 
     private boolean holdsEstimate(int cell) {
@@ -194,6 +318,8 @@ public final class ReadingBlock {
     }
 
     private int getCell(int deviceIndex, int intervalOffset) {
-        return query.findRow(deviceIndex) * intervalCount + Objects.checkIndex(intervalOffset, intervalCount);
+        return query.findRow(deviceIndex) * (intervalCount + 2 * marginCount)
+                + marginCount
+                + Objects.checkIndex(intervalOffset, intervalCount);
     }
 }

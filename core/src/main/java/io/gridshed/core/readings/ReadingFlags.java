@@ -14,13 +14,26 @@ public final class ReadingFlags {
     /** The value is an operator's correction. It clears the flags of the values before it. */
     public static final int CORRECTED = 8;
 
-    /** The value is an even share of a row that covers several intervals. */
+    /** The value is an even part of a longer row, as releases up to f5ea7f3c stored it. */
     public static final int SPLIT = 16;
 
     /** The value is an imported estimate, which the first actual value replaces. */
     public static final int ESTIMATED = 32;
 
+    /** The bits from this one on hold the number of intervals of a {@link LongRow}, and 0 for a reading on the grid. */
+    private static final int INTERVAL_COUNT_SHIFT = 8;
+
     private ReadingFlags() {}
+
+    /** Returns how many intervals of the grid the reading covers. */
+    public static int getIntervalCount(int flags) {
+        return Math.max(1, flags >>> INTERVAL_COUNT_SHIFT);
+    }
+
+    /** Returns the flags of a reading with {@code intervalCount} intervals. */
+    public static int addIntervalCount(int flags, int intervalCount) {
+        return intervalCount == 1 ? flags : flags | intervalCount << INTERVAL_COUNT_SHIFT;
+    }
 
     /** Returns whether a reading is present and possible. */
     public static boolean isUsable(int flags) {

@@ -1,21 +1,27 @@
 package io.gridshed.core.readings;
 
-import io.gridshed.protocol.message.Reading;
-import io.gridshed.protocol.message.SequenceNumber;
-
 /**
  * What a server records about a reading in place of its applied sequence number, so that chunks and segments need no further field.
  * A marker has epoch 0, and an index above every log index.
  */
 public final class ReadingMarkers {
 
-    /** The reading is a part of an imported or corrected row that covers several intervals.  */
+    /** The reading is an even part of a longer row, as releases up to f5ea7f3c stored it. */
     public static final long SPLIT_ROW_INDEX = 1L << 48;
 
     // Bit 49 is set in readings that release f5ea7f3c forwarded.
 
     /** The reading is an imported estimate. This bit combines with the others. */
     public static final long ESTIMATE_INDEX = 1L << 50;
+
+    /**
+     * The reading repeats the whole energy of the {@link LongRow} that covers its interval, so that a read of any interval finds the
+     * row. The low bits hold the row's number of intervals, and above it its first interval modulo that number.
+     */
+    private static final long LONG_ROW_INDEX = 1L << 51;
+
+    private static final int ROW_FIELD_BITS = 12;
+    private static final int ROW_FIELD_MASK = (1 << ROW_FIELD_BITS) - 1;
 
     private ReadingMarkers() {}
 
@@ -31,15 +37,21 @@ public final class ReadingMarkers {
         return (appliedIndex & SPLIT_ROW_INDEX) != 0;
     }
 
-    public static Reading markSplitRow(Reading reading) {
-        return replaceIndex(reading, SPLIT_ROW_INDEX);
+    /** Returns the marker of each interval of an imported or corrected row. Consecutive rows of one length have the same. */
+    public static long createRowMarker(long firstInterval, int intervalCount, boolean isEstimate) {
+        long phase = Math.floorMod(firstInterval, intervalCount);
+        return (intervalCount > 1 ? LONG_ROW_INDEX | phase << ROW_FIELD_BITS | intervalCount : 0)
+                | (isEstimate ? ESTIMATE_INDEX : 0);
     }
 
-    private static Reading replaceIndex(Reading reading, long index) {
-        return new Reading(
-                reading.intervalStartMillis(),
-                reading.energyWattHours(),
-                reading.curtailedSeconds(),
-                new SequenceNumber(0, index));
+    /** Returns the number of intervals that the reading's energy covers. */
+    public static int getIntervalCount(long appliedIndex) {
+        return (appliedIndex & LONG_ROW_INDEX) == 0 ? 1 : Math.max(1, (int) (appliedIndex & ROW_FIELD_MASK));
+    }
+
+    /** Returns the first interval of the row that covers {@code interval}. */
+    public static long findFirstInterval(long appliedIndex, long interval) {
+        long phase = (appliedIndex >>> ROW_FIELD_BITS) & ROW_FIELD_MASK;
+        return interval - Math.floorMod(interval - phase, getIntervalCount(appliedIndex));
     }
 }

@@ -69,6 +69,18 @@ public record ReadingQuery(
                 comparesCurtailedSeconds);
     }
 
+    ReadingQuery withMargins(long marginMillis) {
+        return new ReadingQuery(
+                readingsIndex,
+                firstDeviceIndex,
+                endDeviceIndex,
+                startMillis - marginMillis,
+                endMillis + marginMillis,
+                selectedDevices,
+                includesAppliedIndexes,
+                comparesCurtailedSeconds);
+    }
+
     public int countDevices() {
         return selectedDevices == null ? endDeviceIndex - firstDeviceIndex : selectedDevices.getCardinality();
     }

@@ -27,6 +27,13 @@ final class DeviceTimeline {
         }
     }
 
+    /**
+     * The division of one interval. An event's share is its weight divided by the sum of the weights.
+     *
+     * @param precedence see {@link io.gridshed.core.verification.IntervalShare}. Every interval with a period precedes those without.
+     */
+    record Weights(Map<EventExtent, Long> millisByEvent, int precedence) {}
+
     private final List<Period> periods = new ArrayList<>();
     private final SortedMap<Long, EventExtent> selectionsByLogIndex = new TreeMap<>();
 
@@ -63,13 +70,13 @@ final class DeviceTimeline {
     }
 
     /**
-     * Returns each event's weight in one interval, in milliseconds. Its share is that weight divided by their sum. The map is
+     * Returns each event's weight in one interval, in milliseconds. The map is
      * empty if the interval has no period, and no event that has selected the device measures it.
      *
      * <p>Of the events with a period in the interval, only those in the highest {@link Phase} count, so no unsettled ramp takes
      * a payment from a window. Where periods overlap, the older applies: the device is not known to have the newer command.
      */
-    Map<EventExtent, Long> computeWeights(long fromMillis, long toMillis) {
+    Weights computeWeights(long fromMillis, long toMillis) {
         List<Period> overlapping = periods.stream()
                 .filter(period -> period.overlapsRange(fromMillis, toMillis))
                 .toList();
@@ -91,11 +98,11 @@ final class DeviceTimeline {
                 remaining.remove(range);
             }
         }
-        return weights;
+        return new Weights(weights, Phase.WINDOW.precedence + 1 + highestPhase.precedence);
     }
 
     /** An interval without a period belongs to the event that curtailed the device last or, before that, selected it first. */
-    private Map<EventExtent, Long> computeIdleWeights(long fromMillis, long toMillis) {
+    private Weights computeIdleWeights(long fromMillis, long toMillis) {
         return Stream.concat(
                         periods.reversed().stream()
                                 .filter(period -> period.startMillis < toMillis)
@@ -103,7 +110,8 @@ final class DeviceTimeline {
                         getSelections().stream())
                 .filter(extent -> extent.findPhase(fromMillis) != Phase.UNMEASURED)
                 .findFirst()
-                .map(extent -> Map.of(extent, toMillis - fromMillis))
-                .orElse(Map.of());
+                .map(extent ->
+                        new Weights(Map.of(extent, toMillis - fromMillis), extent.findPhase(fromMillis).precedence))
+                .orElse(new Weights(Map.of(), 0));
     }
 }

@@ -21,10 +21,16 @@ import org.roaringbitmap.RoaringBitmap;
 final class EventExtent {
     /** What an event's result does with an interval, in ascending precedence. Only the window is settled. */
     enum Phase {
-        UNMEASURED,
-        REBOUND,
-        RAMP,
-        WINDOW
+        UNMEASURED(0),
+        REBOUND(1),
+        RAMP(2),
+        WINDOW(3);
+
+        final int precedence;
+
+        Phase(int precedence) {
+            this.precedence = precedence;
+        }
     }
 
     private record Selection(long logIndex, RoaringBitmap devices) {}

@@ -19,6 +19,7 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -64,6 +65,7 @@ public final class EventParticipants {
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
     private final List<IntervalRange> pauses;
+    private final IntervalRange compared;
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -90,6 +92,7 @@ public final class EventParticipants {
         this.registry = registry;
         pauses = EventWindow.listPauses(event, parameters);
         facts = parameters.resolveEventFacts();
+        compared = parameters.computeComparedRange();
         strata = Strata.fromDesign(event.design());
         treated = event.selectedDevices();
         participants = parameters.method() == BaselineMethod.CONTROL_GROUP
@@ -202,6 +205,15 @@ public final class EventParticipants {
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         String metering = previous == null ? null : previous.metering();
         DeviceRecord record = registry.getCurtailedRecord(event.getEventId(), deviceIndex);
+        List<IntervalRange> foreignIntervals = new ArrayList<>(listUnownedIntervals(deviceIndex));
+        foreignIntervals.addAll(member.isTreated() ? creditedIntervals : List.of());
+        List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
+
+        for (IntervalRange range : foreignIntervals) {
+            if (range.countIntervalsWithin(compared.start(), compared.end()) > 0) {
+                intervalShares.add(IntervalShare.createExclusion(range));
+            }
+        }
         return new Participant(
                 member.deviceId(),
                 deviceIndex,
@@ -211,15 +223,12 @@ public final class EventParticipants {
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
-                mergeRanges(Iterables.concat(
-                        shares.excludedIntervals(),
-                        pauses,
-                        listUnownedIntervals(deviceIndex),
-                        member.isTreated() ? creditedIntervals : List.of())),
+                mergeRanges(Iterables.concat(shares.excludedIntervals(), pauses, foreignIntervals)),
                 metering == null
                         ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
                         : metering,
-                shares.handoverSeconds());
+                shares.handoverSeconds(),
+                parameters.resolveMethodVersion() < 4 ? null : intervalShares);
     }
 
     /** Covers the baseline days too, since the store can hold readings that only waited there for their owner. */

@@ -1,12 +1,10 @@
 package io.gridshed.core.results;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.DeviceTimeline.Period;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,16 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Decides which intervals of a device belong to another event, so that no reading is credited twice.
- *
- * <p>An interval that {@link DeviceTimeline} divides among several events is drawn by a hash, with their shares as
- * probabilities: any fixed rule would move the shed of all devices that one round displaces in the same direction.
+ * Turns the weights of {@link DeviceTimeline} into one event's shares of a device's intervals. The shares of all events sum to one,
+ * so each reading is credited once.
  *
  * <p>A control that a concurrent event curtails leaves the control group for good, because it rebounds afterwards. One
  * of an event that had finished before the survey is left out only during its periods: such devices were divided
@@ -31,7 +28,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class IntervalOwnership {
     /** The values of {@link io.gridshed.core.verification.Participant}'s fields of the same names. The ranges may overlap. */
-    record Shares(List<IntervalRange> excludedIntervals, int handoverSeconds) {}
+    record Shares(List<IntervalRange> excludedIntervals, List<IntervalShare> intervalShares, int handoverSeconds) {}
 
     /**
      * @param surveyMillis when the device's stratum was surveyed
@@ -41,6 +38,7 @@ final class IntervalOwnership {
 
     private final VerificationParameters parameters;
     private final IntervalRange measured;
+    private final IntervalRange compared;
     private final long reboundMillis;
     private final EventExtent ownExtent;
     private final List<EventExtent> otherExtents;
@@ -55,6 +53,7 @@ final class IntervalOwnership {
             VerificationParameters parameters) {
         this.parameters = parameters;
         measured = parameters.computeMeasuredRange();
+        compared = parameters.computeComparedRange();
         reboundMillis = computeStartMillis(parameters.countReboundIntervals()) - computeStartMillis(0);
         for (IntervalRange range : parameters.listAdjustmentRanges()) {
             int start = range.start() < 0 ? range.start() : Math.max(range.start(), measured.end());
@@ -66,7 +65,7 @@ final class IntervalOwnership {
         ownExtent = new EventExtent(event, participants, parameters);
         otherExtents = otherEvents.stream()
                 .filter(other -> RoaringBitmap.intersects(participants, other.selectedDevices()))
-                .filter(other -> affectsRange(other, measured)
+                .filter(other -> affectsRange(other, compared)
                         || adjustmentRanges.stream().anyMatch(range -> affectsRange(other, range)))
                 .map(other -> new EventExtent(other, participants, parameters))
                 .toList();
@@ -89,24 +88,28 @@ final class IntervalOwnership {
             excluded.add(new IntervalRange(measured.start(), member.firstOffset));
         }
         if (timeline == null || timeline.getSelections().stream().allMatch(ownExtent::equals)) {
-            return new Shares(excluded, 0);
+            return new Shares(excluded, List.of(), 0);
         }
-        long handoverMillis = 0;
-        int start = member.firstOffset;
+        List<IntervalShare> shares = new ArrayList<>();
+        double handoverMillis = 0;
+        int start = compared.start();
         for (int end : listBoundaries(timeline).subSet(start, false, measured.end(), true)) {
-            boolean isExcluded = member.isTreated
-                    ? !drawOwner(member, timeline, start).equals(ownExtent)
-                    : isContaminated(member, timeline, start);
-            if (isExcluded) {
-                excluded.add(new IntervalRange(start, end));
+            var range = new IntervalRange(start, end);
+            Optional<IntervalShare> share = findShare(member, timeline, range);
+            share.ifPresent(value -> appendShare(shares, value));
+            double fraction = share.map(IntervalShare::computeFraction).orElse(1.0);
+            if (fraction == 0 && end > measured.start()) {
+                excluded.add(new IntervalRange(Math.max(start, measured.start()), end));
             }
-            if (member.isTreated && start >= 0 && start < parameters.countWindowIntervals()) {
-                handoverMillis += countHandoverMillis(member, timeline, start, isExcluded);
+            if (member.isTreated
+                    && start >= Math.max(0, member.firstOffset)
+                    && start < parameters.countWindowIntervals()) {
+                handoverMillis += countHandoverMillis(member, timeline, start, fraction);
             }
             start = end;
         }
         addAdjustmentOverlaps(timeline, excluded);
-        return new Shares(excluded, (int) (handoverMillis / 1000));
+        return new Shares(excluded, shares, (int) (handoverMillis / 1000));
     }
 
     /** Returns whether {@code other} measures an interval of {@code range}, or one of its periods or their rebound reaches into it. */
@@ -136,7 +139,7 @@ final class IntervalOwnership {
     /** Returns the offsets at which the outcome can change. */
     private NavigableSet<Integer> listBoundaries(DeviceTimeline timeline) {
         NavigableSet<Integer> boundaries = new TreeSet<>(List.of(measured.end()));
-        long minMillis = computeStartMillis(measured.start());
+        long minMillis = computeStartMillis(compared.start());
         long maxMillis = computeStartMillis(measured.end());
         LongConsumer addInterval = timeMillis -> {
             int offset = computeOffset(Math.clamp(timeMillis, minMillis, maxMillis));
@@ -151,23 +154,31 @@ final class IntervalOwnership {
         return boundaries;
     }
 
-    private EventExtent drawOwner(Member member, DeviceTimeline timeline, int offset) {
-        long fromMillis = computeStartMillis(offset);
-        Map<EventExtent, Long> weights = timeline.computeWeights(fromMillis, computeStartMillis(offset + 1));
-        if (weights.size() > 1) {
-            long hash = Hashing.sha256()
-                    .hashString(member.deviceId + " " + fromMillis / 1000, UTF_8)
-                    .asLong();
-            long remainingMillis =
-                    Long.remainderUnsigned(hash, weights.values().stream().reduce(0L, Long::sum));
-            for (Map.Entry<EventExtent, Long> weight : weights.entrySet()) {
-                remainingMillis -= weight.getValue();
-                if (remainingMillis < 0) {
-                    return weight.getKey();
-                }
-            }
+    /** Returns the share of each interval of {@code range}, which no boundary divides, or nothing if no event claims them. */
+    private Optional<IntervalShare> findShare(Member member, DeviceTimeline timeline, IntervalRange range) {
+        if (!member.isTreated) {
+            return isContaminated(member, timeline, range.start())
+                    ? Optional.of(IntervalShare.createExclusion(range))
+                    : Optional.empty();
         }
-        return Iterables.getOnlyElement(weights.keySet(), ownExtent);
+        DeviceTimeline.Weights weights =
+                timeline.computeWeights(computeStartMillis(range.start()), computeStartMillis(range.start() + 1));
+        return weights.millisByEvent().values().stream()
+                .reduce(Long::sum)
+                .map(totalMillis -> new IntervalShare(
+                        range.start(),
+                        range.end(),
+                        weights.millisByEvent().getOrDefault(ownExtent, 0L),
+                        totalMillis,
+                        weights.precedence()));
+    }
+
+    private static void appendShare(List<IntervalShare> shares, IntervalShare share) {
+        boolean continuesLast = !shares.isEmpty()
+                && shares.getLast()
+                        .withRange(shares.getLast().end(), share.end())
+                        .equals(share);
+        shares.add(continuesLast ? share.withRange(shares.removeLast().start(), share.end()) : share);
     }
 
     private boolean isContaminated(Member control, DeviceTimeline timeline, int offset) {
@@ -182,18 +193,18 @@ final class IntervalOwnership {
                 || !period.extent().getEvent().wasFinishedBy(member.surveyMillis);
     }
 
-    /** Returns for how long in an interval the event that had curtailed the device last is on the side without the reading. */
-    private long countHandoverMillis(Member member, DeviceTimeline timeline, int offset, boolean isExcluded) {
+    /** Returns how much of an interval's time is credited to another event than the one that had curtailed the device last. */
+    private double countHandoverMillis(Member member, DeviceTimeline timeline, int offset, double ownShare) {
         long fromMillis = computeStartMillis(offset);
         long untilMillis = computeStartMillis(offset + 1);
-        long handoverMillis = 0;
+        double handoverMillis = 0;
         for (Period period : timeline.getPeriods().reversed()) {
             long sinceMillis = Math.max(fromMillis, timeline.getEffectiveStartMillis(period));
             if (sinceMillis < untilMillis) {
-                if (period.extent().equals(ownExtent) == isExcluded
-                        && period.extent().getReboundEndMillis() > fromMillis
+                if (period.extent().getReboundEndMillis() > fromMillis
                         && isVisibleAgainstControls(member, period, offset)) {
-                    handoverMillis += untilMillis - sinceMillis;
+                    handoverMillis += (period.extent().equals(ownExtent) ? 1 - ownShare : ownShare)
+                            * (double) (untilMillis - sinceMillis);
                 }
                 untilMillis = sinceMillis;
             }

@@ -155,15 +155,18 @@ public final class ResultSummary {
     }
 
     /**
-     * The draw of a shared interval adds an independent error per device. The two events' powers in such intervals may also
-     * differ, which is an error common to all devices.
+     * Two events' powers in a shared reading may differ, which is an error common to all devices. Before method version 4, the draw
+     * of a shared interval added an independent error per device.
      */
     private double computeHandoverVariance() {
         double handoverFraction = (double) rows.handoverSeconds
                 / parameters.intervalSeconds()
                 / (double) treated.getMeasuredIntervalCount();
         double commonErrorWh = HANDOVER_RELATIVE_ERROR * handoverFraction * (double) rows.getShedWh();
-        return commonErrorWh * commonErrorWh + handoverFraction / 2 * treated.getSquaredShedSum();
+        commonErrorWh += HANDOVER_RELATIVE_ERROR * treated.getSharedRowShedWh();
+        double drawVariance =
+                parameters.resolveMethodVersion() < 4 ? handoverFraction / 2 * treated.getSquaredShedSum() : 0;
+        return commonErrorWh * commonErrorWh + drawVariance;
     }
 
     private Coverage computeCoverage(long degreesOfFreedom) {

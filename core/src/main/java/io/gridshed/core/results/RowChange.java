@@ -124,7 +124,10 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         if (usesControls && !listControlSumsHashes(earlier, after).equals(listControlSumsHashes(later, after))) {
             causes.add(Cause.CONTROL_GROUP_CHANGED);
         }
-        if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())) {
+        if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())
+                || !before.participant()
+                        .resolveIntervalShares()
+                        .equals(after.participant().resolveIntervalShares())) {
             causes.add(Cause.SHARED_INTERVALS_CHANGED);
         }
         if (causes.isEmpty() && usesControls) {

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
@@ -26,6 +27,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The canonical form of a row: the text of its {@link #COLUMNS}, each as a big-endian 32-bit length and UTF-8. These
@@ -56,13 +59,16 @@ public final class RowCodec {
             "metering",
             "handover_seconds",
             "ramp_in_shed_wh",
-            "ramp_out_shed_wh");
+            "ramp_out_shed_wh",
+            "interval_shares");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
             Set.of("shed_wh", "metered_wh", "rebound_wh", "ramp_in_shed_wh", "ramp_out_shed_wh");
 
     private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
+    private static final List<String> VERSION_2_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("interval_shares"));
+    private static final Pattern SHARE_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\d+)/(\\d+):(\\d+)");
     private static final int MAX_BYTES_PER_CHAR = 3;
     private static final VarHandle BIG_ENDIAN_INTS =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -74,7 +80,11 @@ public final class RowCodec {
 
     /** Returns the columns of the rows under a manifest with {@code formatVersion}. */
     public static List<String> listColumns(int formatVersion) {
-        return formatVersion == 1 ? VERSION_1_COLUMNS : COLUMNS;
+        return switch (formatVersion) {
+            case 1 -> VERSION_1_COLUMNS;
+            case 2 -> VERSION_2_COLUMNS;
+            default -> COLUMNS;
+        };
     }
 
     /** Returns the fields in the format version in which the row was computed. */
@@ -112,6 +122,9 @@ public final class RowCodec {
                     Long.toString(ramps.rampInShedWh()),
                     Long.toString(ramps.rampOutShedWh()));
         }
+        if (ramps != null && participant.intervalShares() != null) {
+            fields.add(formatList(participant.resolveIntervalShares(), RowCodec::formatShare));
+        }
         return fields;
     }
 
@@ -132,7 +145,10 @@ public final class RowCodec {
                         field.next(),
                         parseList(field.next(), RowCodec::parseRange),
                         isVersion1 ? null : addedField.next(),
-                        isVersion1 ? null : Integer.valueOf(addedField.next())),
+                        isVersion1 ? null : Integer.valueOf(addedField.next()),
+                        fields.size() > VERSION_2_COLUMNS.size()
+                                ? parseList(fields.get(VERSION_2_COLUMNS.size()), RowCodec::parseShare)
+                                : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -226,6 +242,22 @@ public final class RowCodec {
         List<String> limits = Splitter.on("..").splitToList(text);
         checkArgument(limits.size() == 2, "excluded_intervals='%s' is not START..END", text);
         return new IntervalRange(Integer.parseInt(limits.getFirst()), Integer.parseInt(limits.getLast()));
+    }
+
+    private static String formatShare(IntervalShare share) {
+        return share.start() + ".." + share.end() + ":" + share.ownWeight() + "/" + share.totalWeight() + ":"
+                + share.precedence();
+    }
+
+    private static IntervalShare parseShare(String text) {
+        Matcher matcher = SHARE_PATTERN.matcher(text);
+        checkArgument(matcher.matches(), "interval_shares='%s' is not START..END:OWN/TOTAL:PRECEDENCE", text);
+        return new IntervalShare(
+                Integer.parseInt(matcher.group(1)),
+                Integer.parseInt(matcher.group(2)),
+                Long.parseLong(matcher.group(3)),
+                Long.parseLong(matcher.group(4)),
+                Integer.parseInt(matcher.group(5)));
     }
 
     private static Set<ResultFlag> parseFlags(String text) {

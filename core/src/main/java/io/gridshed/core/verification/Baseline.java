@@ -15,7 +15,7 @@ record Baseline(long[] profile, long[] multipliers, long[] addends, long[] divis
     private static final double TIE_TOLERANCE = 1e-9;
 
     /**
-     * Baseline minus readings, over the positions that have both.
+     * The event's shares of baseline minus readings, over the positions that have both.
      *
      * @param roundedWh the exact value plus the dither, rounded half to even
      */
@@ -33,30 +33,29 @@ record Baseline(long[] profile, long[] multipliers, long[] addends, long[] divis
     }
 
     /** @param ditherWh 0, or a value of {@link RoundingDither} */
-    Difference subtractReadings(long[] readings, int start, int end, double ditherWh) {
+    Difference subtractReadings(long[] readings, DeviceCredit credit, int start, int end, double ditherWh) {
         double baselineWh = 0;
         double magnitude = 1;
-        long meteredWh = 0;
+        double meteredWh = 0;
         int intervalCount = 0;
         for (int position = start; position < end; position++) {
-            if (readings[position] != MISSING && isDefined(position)) {
+            if (readings[position] != MISSING && isDefined(position) && credit.usesReading(position)) {
                 double energy = computeEnergy(position);
-                baselineWh += energy;
-                magnitude += Math.abs(energy);
-                meteredWh += readings[position];
+                double share = credit.getShare(position);
+                baselineWh += share * energy;
+                meteredWh += share * (double) readings[position];
+                magnitude += Math.abs(energy) + Math.abs((double) readings[position]);
                 intervalCount++;
             }
         }
-        double ditheredWh = baselineWh + ditherWh;
+        double ditheredWh = baselineWh - meteredWh + ditherWh;
         boolean isNearTie = Math.abs(ditheredWh - Math.floor(ditheredWh) - 0.5) <= TIE_TOLERANCE * magnitude;
-        long roundedWh = isNearTie
-                ? roundExactly(readings, start, end, meteredWh, ditherWh)
-                : Math.round(ditheredWh) - meteredWh;
+        long roundedWh = isNearTie ? roundExactly(readings, credit, start, end, ditherWh) : Math.round(ditheredWh);
         return new Difference(roundedWh, baselineWh - meteredWh, intervalCount);
     }
 
-    private long roundExactly(long[] readings, int start, int end, long meteredWh, double ditherWh) {
-        BigInteger numerator = BigInteger.valueOf(-meteredWh);
+    private long roundExactly(long[] readings, DeviceCredit credit, int start, int end, double ditherWh) {
+        BigInteger numerator = BigInteger.ZERO;
         BigInteger denominator = BigInteger.ONE;
         for (int position = start; position < end; position++) {
             if (readings[position] == MISSING || !isDefined(position)) {
@@ -65,10 +64,13 @@ record Baseline(long[] profile, long[] multipliers, long[] addends, long[] divis
             BigInteger term = BigInteger.valueOf(profile[position])
                     .multiply(BigInteger.valueOf(multipliers[position]))
                     .add(BigInteger.valueOf(addends[position]));
-            if (isFloored && term.signum() < 0) {
-                continue;
-            }
             BigInteger divisor = BigInteger.valueOf(divisors[position]);
+            term = (isFloored ? term.max(BigInteger.ZERO) : term)
+                    .subtract(divisor.multiply(BigInteger.valueOf(readings[position])));
+            if (credit.getShare(position) < 1) {
+                term = term.multiply(BigInteger.valueOf(credit.getOwnWeight(position)));
+                divisor = divisor.multiply(BigInteger.valueOf(credit.getTotalWeight(position)));
+            }
             if (!divisor.equals(denominator)) {
                 term = term.multiply(denominator);
                 numerator = numerator.multiply(divisor);

@@ -76,8 +76,9 @@ final class ControlGroupVersion1 implements ControlGroupMethod {
 
     @Override
     public void addResiduals(Baseline baseline, StratumStatistics statistics) {
-        statistics.addUnweightedControl(baseline.subtractReadings(device.eventDayValues, 0, windowCount, 0)
-                .unroundedWh());
+        statistics.addUnweightedControl(
+                baseline.subtractReadings(device.eventDayValues, device.credit, 0, windowCount, 0)
+                        .unroundedWh());
     }
 
     @Override

@@ -63,7 +63,10 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
 
         int readingCount = 0;
         int comparedCount = 0;
-        for (int position = 0; participant.treated() && position < device.positions.windowEnd(); position++) {
+        Positions positions = device.credit.getPositions();
+        for (int position = positions.rampInStart();
+                participant.treated() && position < positions.windowEnd();
+                position++) {
             if (device.eventDayValues[position] == MISSING) {
                 continue;
             }
@@ -76,8 +79,7 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
             }
         }
         if (readingCount > 0 && comparedCount == 0) {
-            device.flags.add(ResultFlag.FALLBACK);
-            return device.matchDays(BaselineMethod.PJM_4_OF_5, device.fallbackProfiles, participant);
+            return estimateWithoutControls(participant);
         }
         if (ownProfile == null) {
             device.flags.add(ResultFlag.NO_PROFILE);
@@ -90,12 +92,26 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
 
     @Override
     public void addResiduals(Baseline baseline, StratumStatistics statistics) {
-        checkNotNull(currentModel).addResiduals(baseline, device.eventDayValues, device.positions, statistics);
+        checkNotNull(currentModel)
+                .addResiduals(baseline, device.eventDayValues, device.credit.getPositions(), statistics);
     }
 
     @Override
     public boolean hasVariance(int position) {
         return checkNotNull(currentModel).hasVariance(position);
+    }
+
+    /** Crediting nothing to a device without controls and history would bias the total of every small fleet. */
+    private Estimate estimateWithoutControls(Participant participant) {
+        device.flags.add(ResultFlag.FALLBACK);
+        Estimate matched = device.matchDays(BaselineMethod.PJM_4_OF_5, device.fallbackProfiles, participant);
+        Baseline leadBaseline = matched.baseline() == null ? device.averageLeadIntervals() : null;
+        if (leadBaseline == null) {
+            return matched;
+        }
+        device.flags.remove(ResultFlag.INSUFFICIENT_HISTORY);
+        device.flags.add(ResultFlag.METER_BEFORE);
+        return new Estimate(matched.method(), leadBaseline, List.of(), "", null);
     }
 
     private List<ControlSums> listSums(String deviceType) {

@@ -17,6 +17,7 @@ final class DeviceInputs {
     final VerificationParameters parameters;
     final Positions positions;
     final PageReadings readings;
+    final DeviceCredit credit;
     final ProfileBuilder methodProfiles;
     final ProfileBuilder averageProfiles;
     final ProfileBuilder fallbackProfiles;
@@ -26,10 +27,14 @@ final class DeviceInputs {
 
     final Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
 
+    private final IntervalRange comparedRange;
+
     DeviceInputs(Verifier verifier, PageReadings readings) {
         this.readings = readings;
         parameters = verifier.parameters;
         positions = verifier.methodCalendar.positions;
+        credit = new DeviceCredit(positions);
+        comparedRange = parameters.computeComparedRange();
         methodProfiles = new ProfileBuilder(verifier.methodCalendar, readings);
         averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);
         fallbackProfiles = new ProfileBuilder(verifier.fallbackCalendar, readings);
@@ -52,19 +57,32 @@ final class DeviceInputs {
         if (!readings.readPositions(calendar.eventDay, eventDayValues)) {
             Arrays.fill(eventDayValues, MISSING);
         } else if (!parameters.usesFirstMethodVersion()
-                && readings.countImpossible(calendar.eventDay, positions.windowEnd()) >= FAULTY_METER_READING_COUNT) {
+                && readings.countImpossible(calendar.eventDay, positions.rampInStart(), positions.windowEnd())
+                        >= FAULTY_METER_READING_COUNT) {
             flags.add(ResultFlag.FAULTY_METER);
             Arrays.fill(eventDayValues, MISSING);
         }
-        int windowStart = positions.windowStart();
-        for (IntervalRange excluded : participant.excludedIntervals()) {
-            int start = Math.clamp(windowStart + excluded.start(), 0, positions.measuredCount());
-            int end = Math.clamp(windowStart + excluded.end(), start, positions.measuredCount());
-            Arrays.fill(eventDayValues, start, end, MISSING);
-            if (parameters.resolveMethodVersion() >= 3) {
-                excludeAdjustmentIntervals(calendar, excluded);
+        credit.assignShares(participant, readings.listLongRows(calendar.eventDay, comparedRange), eventDayValues);
+        if (parameters.resolveMethodVersion() >= 3) {
+            participant.excludedIntervals().forEach(excluded -> excludeAdjustmentIntervals(calendar, excluded));
+        }
+    }
+
+    /** Returns the mean of the lead intervals that no other event has as a constant baseline, or null if none has a reading. */
+    @Nullable
+    Baseline averageLeadIntervals() {
+        long sumWh = 0;
+        int readingCount = 0;
+        for (int position = 0; position < credit.getPositions().rampInStart(); position++) {
+            if (eventDayValues[position] != MISSING && credit.getShare(position) == 1) {
+                sumWh += eventDayValues[position];
+                readingCount++;
             }
         }
+        return readingCount == 0
+                ? null
+                : new SameDayAdjustment(0, sumWh, readingCount, "")
+                        .applyTo(new long[positions.measuredCount()], /* isFloored= */ false);
     }
 
     private void excludeAdjustmentIntervals(RuleCalendar calendar, IntervalRange excluded) {

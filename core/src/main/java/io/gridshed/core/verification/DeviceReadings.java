@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 /**
  * Readings of one device, in parallel arrays.
  *
- * @param intervalOffsets the position of each reading, where 0 is the event window's first interval
- * @param flags the {@link io.gridshed.core.readings.ReadingFlags} of each reading
+ * @param intervalOffsets the first interval of each reading, where 0 is the event window's first interval
+ * @param flags the {@link io.gridshed.core.readings.ReadingFlags} of each reading, which include the length of a long row
  */
 public record DeviceReadings(int deviceIndex, int[] intervalOffsets, int[] energyWh, int[] flags) {
     public DeviceReadings {

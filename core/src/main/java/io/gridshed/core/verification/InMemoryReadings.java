@@ -1,5 +1,6 @@
 package io.gridshed.core.verification;
 
+import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
@@ -23,7 +24,8 @@ public final class InMemoryReadings implements ReadingLoader {
                 readingsByDeviceIndex.subMap(firstDeviceIndex, endDeviceIndex).values()) {
             int[] offsets = device.intervalOffsets();
             for (int index = 0; index < offsets.length; index++) {
-                if (offsets[index] < intervals.start() || offsets[index] >= intervals.end()) {
+                int intervalCount = ReadingFlags.getIntervalCount(device.flags()[index]);
+                if (offsets[index] + intervalCount <= intervals.start() || offsets[index] >= intervals.end()) {
                     continue;
                 }
                 if (block == null) {
@@ -32,6 +34,12 @@ public final class InMemoryReadings implements ReadingLoader {
                     block = new ReadingBlock(new ReadingQuery(0, firstDeviceIndex, endDeviceIndex, 0, endMillis), 1);
                 }
                 int column = offsets[index] - intervals.start();
+                if (intervalCount > 1) {
+                    block.setCountingRow(
+                            device.deviceIndex(),
+                            new LongRow(column, intervalCount, device.energyWh()[index], device.flags()[index], 0));
+                    continue;
+                }
                 boolean isCounted = block.acceptsValue(
                         device.deviceIndex(), column, (device.flags()[index] & ReadingFlags.ESTIMATED) != 0);
                 addReading(block, device.deviceIndex(), column, device.energyWh()[index], device.flags()[index]);

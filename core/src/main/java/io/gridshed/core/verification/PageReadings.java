@@ -1,5 +1,6 @@
 package io.gridshed.core.verification;
 
+import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -87,14 +88,32 @@ final class PageReadings {
         return true;
     }
 
-    /** Returns the number of impossible readings at the positions of {@code day} before {@code endPosition}. */
-    int countImpossible(ReferenceDay day, int endPosition) {
+    /** Returns the number of impossible readings at the positions of {@code day} from {@code startPosition} to {@code endPosition}. */
+    int countImpossible(ReferenceDay day, int startPosition, int endPosition) {
         ReadingBlock block = loadDay(day);
         int count = 0;
-        for (int position = 0; block != null && position < endPosition; position++) {
+        for (int position = startPosition; block != null && position < endPosition; position++) {
             count += (block.getFlags(deviceIndex, day.columns()[position]) & ReadingFlags.IMPOSSIBLE) == 0 ? 0 : 1;
         }
         return count;
+    }
+
+    /** Returns the offsets of each long row of {@code day} that overlaps {@code range}. */
+    List<IntervalRange> listLongRows(ReferenceDay day, IntervalRange range) {
+        ReadingBlock block = loadDay(day);
+        if (block == null || !block.hasCountingRows()) {
+            return List.of();
+        }
+        List<IntervalRange> rows = new ArrayList<>();
+        int start = day.loadedIntervals().start();
+        for (int offset = range.start(); offset < range.end(); ) {
+            LongRow row = block.findCountingRow(deviceIndex, offset - start);
+            if (row != null) {
+                rows.add(new IntervalRange(start + row.start(), start + row.getEnd()));
+            }
+            offset = row == null ? offset + 1 : start + row.getEnd();
+        }
+        return rows;
     }
 
     /** Returns the energy from midnight to midnight, or {@link #MISSING} if any reading is. */
@@ -128,6 +147,13 @@ final class PageReadings {
             runWattHours = IntArrays.grow(runWattHours, end - start, 0);
             for (int offset = Math.max(start, nextOffset); offset < end; ) {
                 int flags = block.getFlags(deviceIndex, offset - start);
+                LongRow row = block.findCountingRow(deviceIndex, offset - start);
+                if (row != null) {
+                    consumer.acceptReading(start + row.start(), row.wattHours(), flags);
+                    offset = start + row.getEnd();
+                    nextOffset = offset;
+                    continue;
+                }
                 int count = block.countEqualFlags(deviceIndex, offset - start);
                 if (flags != 0) {
                     block.copyEnergy(deviceIndex, offset - start, runWattHours, count);

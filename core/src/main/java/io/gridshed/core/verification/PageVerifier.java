@@ -53,7 +53,12 @@ final class PageVerifier {
                 listEnergies(estimate.baseline(), positions.windowStart(), positions.measuredCount()),
                 parameters.usesFirstMethodVersion()
                         ? null
-                        : listEnergies(estimate.baseline(), 0, positions.windowStart()));
+                        : listEnergies(
+                                estimate.baseline(),
+                                Math.min(
+                                        positions.rampInStart(),
+                                        device.credit.getPositions().rampInStart()),
+                                positions.windowStart()));
     }
 
     private static List<@Nullable Double> listEnergies(@Nullable Baseline baseline, int start, int end) {
@@ -77,19 +82,32 @@ final class PageVerifier {
         double ditherWh = credited != null && device.flags.contains(ResultFlag.NO_PROFILE)
                 ? RoundingDither.computeDitherWh(parameters.windowStart(), participant.deviceId())
                 : 0;
-        Difference shed = computeShed(baseline, positions.windowStart(), positions.windowEnd(), ditherWh);
+        if (baseline != null) {
+            device.credit.removeIncomparableRows(baseline, device.eventDayValues);
+        }
+        Positions periods = device.credit.getPositions();
+        if (periods.countWindowIntervals() > positions.countWindowIntervals()) {
+            device.flags.add(ResultFlag.EXTENDED_WINDOW);
+        }
+        Difference shed = computeShed(baseline, periods.windowStart(), periods.windowEnd(), ditherWh);
         int ownedCount = countOwnedIntervals(participant);
         addToSums(participant, estimate, shed, ownedCount);
 
         long meteredWh = 0;
-        long grossDischargeWh = 0;
+        double grossDischargeWh = 0;
         int missingCount = ownedCount;
-        for (int position = positions.windowStart(); position < positions.windowEnd(); position++) {
+        for (int position = periods.windowStart(); position < periods.windowEnd(); position++) {
             long readingWh = device.eventDayValues[position];
-            if (readingWh != MISSING && (baseline == null || baseline.isDefined(position))) {
-                meteredWh += readingWh;
-                grossDischargeWh += Math.max(0, -readingWh);
-                missingCount--;
+            if (readingWh != MISSING
+                    && device.credit.usesReading(position)
+                    && (baseline == null || baseline.isDefined(position))) {
+                double share = device.credit.getShare(position);
+                meteredWh += share > 0 ? readingWh : 0;
+                grossDischargeWh += share * (double) Math.max(0, -readingWh);
+                missingCount -= device.credit.isExpected(position) ? 1 : 0;
+                if (share < 1) {
+                    device.flags.add(ResultFlag.SHARED_INTERVALS);
+                }
             }
         }
         if (missingCount > 0) {
@@ -99,8 +117,9 @@ final class PageVerifier {
             device.flags.add(ResultFlag.ESTIMATED_FROM_RUNTIME);
         }
         var ramps = new RampShed(
-                computeShed(credited, 0, positions.windowStart(), ditherWh).roundedWh(),
-                computeShed(credited, positions.windowEnd(), positions.reboundStart(), ditherWh)
+                computeShed(credited, periods.rampInStart(), periods.windowStart(), ditherWh)
+                        .roundedWh(),
+                computeShed(credited, periods.windowEnd(), periods.reboundStart(), ditherWh)
                         .roundedWh());
         device.readings.forEachInput(hasher);
         addReadingFlags(hasher.getCombinedFlags(), device.flags);
@@ -118,9 +137,9 @@ final class PageVerifier {
                 estimate.method(),
                 credited == null ? 0 : shed.roundedWh(),
                 meteredWh,
-                -computeShed(credited, positions.reboundStart(), positions.measuredCount(), ditherWh)
+                -computeShed(credited, periods.reboundStart(), periods.measuredCount(), ditherWh)
                         .roundedWh(),
-                grossDischargeWh,
+                (long) Math.rint(grossDischargeWh),
                 missingCount,
                 estimate.selectedDays(),
                 estimate.adjustment(),
@@ -133,7 +152,7 @@ final class PageVerifier {
     private Difference computeShed(@Nullable Baseline baseline, int start, int end, double ditherWh) {
         return baseline == null
                 ? Difference.EMPTY
-                : baseline.subtractReadings(device.eventDayValues, start, end, ditherWh);
+                : baseline.subtractReadings(device.eventDayValues, device.credit, start, end, ditherWh);
     }
 
     /** Returns the intervals of the window that are not excluded, and flags those that another event has. */
@@ -159,6 +178,7 @@ final class PageVerifier {
                 treatedSums.addDevice(
                         baseline,
                         device.eventDayValues,
+                        device.credit,
                         shed,
                         position -> key != null && controlGroup.hasVariance(position));
             }

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  *     stratum; 0 is the window's first
  * @param metering the enrolled kind of metering; null in method version 1
  * @param handoverSeconds the time in the window that is credited to this event although another curtailed the device last,
- *     or the reverse, because a reading cannot be split; null in method version 1
+ *     or the reverse, because a reading does not show when its energy was used; null in method version 1
+ * @param intervalShares the event's shares of a device that other events or regions have too. A later element overrides an earlier
+ *     one. It is null before method version 4.
  */
 public record Participant(
         String deviceId,
@@ -27,14 +29,26 @@ public record Participant(
         String commands,
         List<IntervalRange> excludedIntervals,
         @Nullable String metering,
-        @Nullable Integer handoverSeconds) {
+        @Nullable Integer handoverSeconds,
+        @Nullable List<IntervalShare> intervalShares) {
     public static final String BATTERY_TYPE = "battery";
 
     /** Describes a metered device that no control log knows, such as one from a readings file. */
     public static Participant createUnregistered(
             String deviceId, int deviceIndex, String deviceType, int stratum, boolean isTreated) {
         return new Participant(
-                deviceId, deviceIndex, "", "", deviceType, stratum, isTreated, "", List.of(), "metered", 0);
+                deviceId, deviceIndex, "", "", deviceType, stratum, isTreated, "", List.of(), "metered", 0, List.of());
+    }
+
+    public List<IntervalShare> resolveIntervalShares() {
+        return intervalShares == null ? List.of() : intervalShares;
+    }
+
+    /** Returns the event's share of one reading with the offsets from {@code start} to {@code end}, exclusive. */
+    public IntervalShare computeShare(int start, int end) {
+        return excludedIntervals.stream().anyMatch(range -> range.start() <= start && end <= range.end())
+                ? IntervalShare.createExclusion(new IntervalRange(start, end))
+                : IntervalShare.combineShares(resolveIntervalShares(), start, end);
     }
 
     boolean hasBatteryType() {

@@ -117,9 +117,9 @@ final class ProfileBuilder {
         long[] values = getBuffer(day);
         Positions positions = calendar.positions;
         // A day without any reading would be eligible for an event without any interval.
-        if ((positions.windowEnd() == 0 && !calendar.parameters.usesFirstMethodVersion())
+        if ((positions.windowEnd() == positions.rampInStart() && !calendar.parameters.usesFirstMethodVersion())
                 || !readBaselineDay(day, values)
-                || sumValues(values, 0, positions.windowStart()) == MISSING
+                || sumValues(values, positions.rampInStart(), positions.windowStart()) == MISSING
                 || sumValues(values, positions.measuredCount(), calendar.positionCount) == MISSING) {
             return null;
         }
@@ -145,7 +145,7 @@ final class ProfileBuilder {
                     : PROFILE_SCALE / 10 * weightsInTenths.get(index);
             long[] values = days.get(index).values;
             for (int position = 0; position < values.length; position++) {
-                // Only ramp-out and rebound positions can be missing on an eligible day.
+                // Only lead, ramp-out and rebound positions can be missing on an eligible day.
                 boolean isMissing = values[position] == MISSING || profileValues[position] == MISSING;
                 profileValues[position] = isMissing ? MISSING : profileValues[position] + weight * values[position];
             }

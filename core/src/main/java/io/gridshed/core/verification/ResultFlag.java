@@ -12,7 +12,7 @@ public enum ResultFlag {
     IMPOSSIBLE_READINGS,
     /** An operator has corrected a reading of this row. */
     CORRECTED_READINGS,
-    /** An interval of the event window is credited to another event. */
+    /** An interval of the event window is credited to another event, wholly or in part. */
     SHARED_INTERVALS,
     /** The same-day adjustment could not be computed. */
     UNADJUSTED,
@@ -30,10 +30,14 @@ public enum ResultFlag {
     FAULTY_METER,
     /** The device has no meter: its readings are its running time multiplied by its enrolled rating. */
     ESTIMATED_FROM_RUNTIME,
-    /** The window starts or ends with a share of a longer row, so the shed may lack what that row spreads beyond it. */
+    /** The window starts or ends with an even part of a longer row, as releases up to f5ea7f3c stored it. */
     SPLIT_READINGS,
     /** A reading of this row is an imported estimate. Its actual value restates the result. */
-    ESTIMATED_READINGS;
+    ESTIMATED_READINGS,
+    /** A long row extends beyond the window, and the device is verified over all of it. */
+    EXTENDED_WINDOW,
+    /** The device has neither controls nor history, and its baseline is its mean in the hour before the event. */
+    METER_BEFORE;
 
     private final String externalName = EnumNames.formatConstant(this);
 

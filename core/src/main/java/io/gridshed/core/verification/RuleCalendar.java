@@ -52,7 +52,7 @@ final class RuleCalendar {
         this.parameters = parameters;
         eventDate = LocalDate.ofInstant(parameters.windowStart(), parameters.timeZone());
         positions = Positions.computePositions(parameters);
-        IntervalRange measured = parameters.computeMeasuredRange();
+        IntervalRange measured = parameters.computeComparedRange();
         eventDayOffsets = IntStream.concat(
                         IntStream.range(measured.start(), measured.end()),
                         rule.adjustmentPeriods().stream().flatMapToInt(this::listOffsets))
@@ -86,7 +86,7 @@ final class RuleCalendar {
 
     /** Returns whether the window and its ramps, {@code daysAgo} days earlier, reach the event's own ramp-in. */
     private boolean overlapsOwnEvent(int daysAgo) {
-        Instant rampInStart = parameters.computeIntervalStart(-positions.windowStart());
+        Instant rampInStart = parameters.computeIntervalStart(positions.rampInStart() - positions.windowStart());
         Instant rampOutEnd = parameters.computeIntervalStart(positions.reboundStart() - positions.windowStart());
         return parameters.resolveMethodVersion() >= 3
                 && rampOutEnd

@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
 public final class TreatedSums {
     private final Positions positions;
     private final double[] baselineWh;
-    private final long[] loadWh;
+    private final double[] loadWh;
     private final long[] deviceCounts;
     private long expectedIntervalCount;
     private long measuredIntervalCount;
@@ -16,11 +16,12 @@ public final class TreatedSums {
     private long noMarginDeviceCount;
     private double noMarginShedWh;
     private double squaredNoMarginShedSum;
+    private double sharedRowShedWh;
 
     public TreatedSums(VerificationParameters parameters) {
         positions = Positions.computePositions(parameters);
         baselineWh = new double[positions.measuredCount()];
-        loadWh = new long[positions.measuredCount()];
+        loadWh = new double[positions.measuredCount()];
         deviceCounts = new long[positions.measuredCount()];
     }
 
@@ -32,33 +33,62 @@ public final class TreatedSums {
      * @param shed the device's shed in the window
      * @param hasVariance tests whether the standard error covers a position
      */
-    void addDevice(Baseline baseline, long[] readings, Baseline.Difference shed, IntPredicate hasVariance) {
+    void addDevice(
+            Baseline baseline,
+            long[] readings,
+            DeviceCredit credit,
+            Baseline.Difference shed,
+            IntPredicate hasVariance) {
         int noMarginIntervalCount = 0;
         double deviceNoMarginWh = 0;
-        for (int position = 0; position < positions.measuredCount(); position++) {
+        Positions periods = credit.getPositions();
+        for (int position = periods.rampInStart(); position < positions.measuredCount(); position++) {
             if (readings[position] == MISSING || !baseline.isDefined(position)) {
                 continue;
             }
-            double energyWh = baseline.computeEnergy(position);
+            double share = credit.getShare(position);
+            double energyWh = share * baseline.computeEnergy(position);
+            double readingWh = share * (double) readings[position];
+
             baselineWh[position] += energyWh;
-            loadWh[position] += readings[position];
+            loadWh[position] += readingWh;
             deviceCounts[position]++;
-            if (position >= positions.windowStart() && position < positions.windowEnd()) {
-                double shedWh = energyWh - (double) readings[position];
+            if (position >= periods.windowStart() && position < periods.windowEnd()) {
+                double shedWh = energyWh - readingWh;
                 squaredShedSum += shedWh * shedWh;
+                measuredIntervalCount += credit.isExpected(position) ? 1 : 0;
                 if (!hasVariance.test(position)) {
                     noMarginIntervalCount++;
                     deviceNoMarginWh += shedWh;
                 }
             }
         }
-        measuredIntervalCount += shed.intervalCount();
+        credit.getLongRows().forEach(row -> addLongRow(baseline, readings, credit.getShare(row.start()), row));
         if (noMarginIntervalCount > 0) {
             noMarginDeviceCount++;
             squaredNoMarginShedSum += deviceNoMarginWh * deviceNoMarginWh;
             noMarginShedWh +=
                     noMarginIntervalCount == shed.intervalCount() ? (double) shed.roundedWh() : deviceNoMarginWh;
         }
+    }
+
+    /** Moves the shed of a row's positions outside the window to those inside, so that the window's intervals sum to the total. */
+    private void addLongRow(Baseline baseline, long[] readings, double share, IntervalRange row) {
+        int windowCount = row.countIntervalsWithin(positions.windowStart(), positions.windowEnd());
+        if (windowCount == 0 || readings[row.start()] == MISSING) {
+            return;
+        }
+        double rowShedWh = 0;
+        for (int position = row.start(); position < row.end(); position++) {
+            double shedWh = share * (baseline.computeEnergy(position) - (double) readings[position]);
+            baselineWh[position] -= shedWh;
+            rowShedWh += shedWh;
+        }
+        int firstPosition = Math.max(row.start(), positions.windowStart());
+        for (int position = firstPosition; position < firstPosition + windowCount; position++) {
+            baselineWh[position] += rowShedWh / windowCount;
+        }
+        sharedRowShedWh += (1 - share) * rowShedWh;
     }
 
     /** Adds {@code other}. Floating-point sums depend on their order, so add pages in ascending order. */
@@ -73,20 +103,26 @@ public final class TreatedSums {
         squaredShedSum += other.squaredShedSum;
         noMarginDeviceCount += other.noMarginDeviceCount;
         noMarginShedWh += other.noMarginShedWh;
+        sharedRowShedWh += other.sharedRowShedWh;
         squaredNoMarginShedSum += other.squaredNoMarginShedSum;
     }
 
     /** @param position counts intervals from the start of the ramp-in */
     public double getBaselineWh(int position) {
-        return baselineWh[position];
+        return baselineWh[positions.rampInStart() + position];
     }
 
     public long getLoadWh(int position) {
-        return loadWh[position];
+        return Math.round(loadWh[positions.rampInStart() + position]);
     }
 
     public long getDeviceCount(int position) {
-        return deviceCounts[position];
+        return deviceCounts[positions.rampInStart() + position];
+    }
+
+    /** Returns the shed of the window's long rows, each multiplied by the other events' share of it. */
+    public double getSharedRowShedWh() {
+        return sharedRowShedWh;
     }
 
     /** Returns the intervals of the window that belong to this event, summed over the treated devices. */

@@ -3,6 +3,7 @@ package io.gridshed.core.verification;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedSet;
+import io.gridshed.core.readings.LongRow;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -152,6 +153,17 @@ public record VerificationParameters(
                 countWindowIntervals() + facts.rampOutIntervalCount() + countReboundIntervals());
     }
 
+    /** Returns how many intervals before the ramp-in are read, because a long row that reaches into the event can start there. */
+    public int countLeadIntervals() {
+        return resolveMethodVersion() < 4 ? 0 : LongRow.countMarginIntervals(intervalSeconds);
+    }
+
+    /** Returns the offsets of the lead intervals and the measured range. */
+    public IntervalRange computeComparedRange() {
+        IntervalRange measured = computeMeasuredRange();
+        return new IntervalRange(measured.start() - countLeadIntervals(), measured.end());
+    }
+
     /** Returns the offsets of the method's adjustment periods. */
     public List<IntervalRange> listAdjustmentRanges() {
         return DayMatchingRule.getRule(method).adjustmentPeriods().stream()
@@ -180,6 +192,14 @@ public record VerificationParameters(
             return EventPeriod.EVENT;
         }
         return offsetFromEnd < facts.rampOutIntervalCount() ? EventPeriod.RAMP_OUT : EventPeriod.AFTER;
+    }
+
+    /** Returns the period in which a reading counts that covers the offsets from {@code start} to {@code end}, exclusive. */
+    public EventPeriod findPeriod(int start, int end) {
+        if (new IntervalRange(start, end).countIntervalsWithin(0, countWindowIntervals()) > 0) {
+            return EventPeriod.EVENT;
+        }
+        return findPeriod(start < 0 ? Math.min(end, 0) - 1 : start);
     }
 
     /** Returns the start of the interval at {@code intervalOffset}, where 0 is the window's first interval. */

@@ -29,7 +29,7 @@ public final class Verifier {
      *
      * @param baselineWh the baseline of each interval from the window's start to the end of the rebound period; null
      *     where undefined
-     * @param rampInBaselineWh the same for the ramp-in; null in method version 1
+     * @param rampInBaselineWh the same for the ramp-in, from the start of any long row that reaches into it; null in method version 1
      */
     public record Explanation(
             ResultRow row,

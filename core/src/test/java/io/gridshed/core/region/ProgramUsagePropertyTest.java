@@ -4,10 +4,9 @@ import static io.gridshed.core.region.RegionFixture.START_MILLIS;
 import static io.gridshed.core.region.RegionFixture.createRegion;
 import static io.gridshed.core.region.RegionFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Multiset;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventSpec;
@@ -227,11 +226,11 @@ class ProgramUsagePropertyTest {
             }
         }
 
-        /** No interval counts in two windows, and each in which an event curtailed a device within its window counts in one. */
+        /** The windows' shares of an interval sum to one, and each interval in which an event curtailed a device within its window has some. */
         void checkCredits() {
-            Multiset<String> credits = HashMultiset.create();
-            regions.forEach(region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, credits)));
-            assertThat(credits.entrySet()).allMatch(credit -> credit.getCount() == 1);
+            Map<String, Double> shareSums = new HashMap<>();
+            regions.forEach(region -> specs.keySet().forEach(eventId -> addCredits(region, eventId, shareSums)));
+            shareSums.forEach((key, shareSum) -> assertThat(shareSum).as(key).isCloseTo(1, within(1e-9)));
             for (Device device : devices) {
                 device.eventIdsByCurtailedMillis.forEach((timeMillis, eventId) -> {
                     RegionEvent event = regions.getFirst().getEvent(eventId);
@@ -241,25 +240,27 @@ class ProgramUsagePropertyTest {
                                     && timeMillis < revision.spec().getStartMillis());
                     if (times.getStartMillis() <= timeMillis && timeMillis < times.getEndMillis() && !isPostponed) {
                         String key = device.deviceId + " " + timeMillis / INTERVAL_MILLIS;
-                        assertThat(credits.count(key))
+                        assertThat(shareSums.containsKey(key))
                                 .as(() -> "credits of %s at %d in %s"
                                         .formatted(key, timeMillis, event.revisions())
                                         .replace('\n', ' '))
-                                .isOne();
+                                .isTrue();
                     }
                 });
             }
         }
 
-        private static void addCredits(RegionFixture region, String eventId, Multiset<String> credits) {
+        private static void addCredits(RegionFixture region, String eventId, Map<String, Double> shareSums) {
             EventWindow window = EventWindow.computeWindow(region.getEvent(eventId), region.intervalSeconds);
             for (Participant participant :
                     region.listParticipants(eventId, BaselineMethod.CONTROL_GROUP, region.intervalSeconds)) {
                 IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / INTERVAL_MILLIS))
                         .filter(offset -> participant.excludedIntervals().stream()
                                 .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
-                        .forEach(offset -> credits.add(
-                                participant.deviceId() + " " + (window.startMillis() / INTERVAL_MILLIS + offset)));
+                        .forEach(offset -> shareSums.merge(
+                                participant.deviceId() + " " + (window.startMillis() / INTERVAL_MILLIS + offset),
+                                participant.computeShare(offset, offset + 1).computeFraction(),
+                                Double::sum));
             }
         }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Bytes;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
@@ -26,7 +27,8 @@ class RowCodecTest {
                     "curtail@2026-08-14T21:00:00Z#9",
                     List.of(new IntervalRange(0, 1), new IntervalRange(5, 9)),
                     "runtime",
-                    17),
+                    17,
+                    List.of(new IntervalShare(-2, 3, 40_000, 300_000, 7))),
             BaselineMethod.PJM_4_OF_5,
             -12,
             400,
@@ -44,7 +46,8 @@ class RowCodecTest {
     void decodesWhatItEncodes() {
         byte[] encoded = RowCodec.encodeFields(RowCodec.formatFields(ROW));
 
-        assertThat(RowCodec.decodeRows(Bytes.concat(encoded, encoded), 2)).containsExactly(ROW, ROW);
+        assertThat(RowCodec.decodeRows(Bytes.concat(encoded, encoded), Manifest.FORMAT_VERSION))
+                .containsExactly(ROW, ROW);
     }
 
     @Test
@@ -60,8 +63,9 @@ class RowCodecTest {
     @Test
     void keepsTheCanonicalText() {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
-                .isEqualTo("=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
-                        + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4");
+                .isEqualTo(
+                        "=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
+                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }

@@ -2,7 +2,9 @@ package io.gridshed.region.readings;
 
 import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.core.device.MeterRange;
-import io.gridshed.core.readings.EnergySplit;
+import io.gridshed.core.readings.LongRow;
+import io.gridshed.core.readings.LongRows;
+import io.gridshed.core.readings.LongRows.Series;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
@@ -14,15 +16,16 @@ import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.server.readings.proto.ReadingFileReply;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Compares the rows of one batch of a readings file with the stored readings and with each other, in file order. It
@@ -39,21 +42,16 @@ final class FileComparison {
     private final BatchCollector counted;
     private final BatchCollector conflicts;
 
-    /** The readings that earlier groups added to each partition into which a row of the preceding one extends. */
-    private final Map<ReadKey, List<AddedReading>> sharedReadings = new HashMap<>();
+    /** Orders the rows of the batch after all stored ones. */
+    private long nextReadingsIndex;
 
     private record ReadKey(int deviceGroup, long partition) {}
 
-    private record AddedReading(int deviceIndex, long startMillis, int wattHours, int flags) {}
-
     /** One row, which covers {@code run.getReadingsPerRow()} intervals from {@code blockOffset}. */
     private record Row(
-            FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, long wattHours, boolean isEstimate) {
-        /** Returns 0 also for an estimate that this row replaces. */
-        int getStoredFlags(int part) {
-            return stored.acceptsValue(run.deviceIndex(), blockOffset + part, isEstimate)
-                    ? 0
-                    : stored.getFlags(run.deviceIndex(), blockOffset + part);
+            FileRun run, int readingOffset, ReadingBlock stored, int blockOffset, int wattHours, boolean isEstimate) {
+        LongRows getLongRows() {
+            return stored.getLongRows(run.deviceIndex());
         }
     }
 
@@ -69,17 +67,21 @@ final class FileComparison {
     void compareRuns(List<FileRun> runs, ReadingSource source, long readingsIndex) {
         var groups =
                 runs.stream().collect(Collectors.groupingBy(this::toReadKey, LinkedHashMap::new, Collectors.toList()));
-        for (FileRun run : runs) {
-            ReadKey lastKey = toReadKey(run.deviceIndex(), run.chunk().getLastIntervalStartMillis());
-            if (!lastKey.equals(toReadKey(run))) {
-                sharedReadings.putIfAbsent(lastKey, new ArrayList<>());
-            }
-        }
+        nextReadingsIndex = readingsIndex + 1;
         groups.forEach((key, group) -> {
             ReadingBlock stored = readStoredBlock(group, source, readingsIndex);
-            addSharedReadings(key, stored);
-            addSharedReadings(new ReadKey(key.deviceGroup(), key.partition() + 1), stored);
             group.forEach(run -> compareRun(run, stored));
+            if (isCorrection && stored.hasCountingRows()) {
+                // The corrections that replace a long row can lie in two partitions.
+                List<FileRun> nearbyRuns = LongStream.rangeClosed(key.partition() - 1, key.partition() + 1)
+                        .mapToObj(
+                                partition -> groups.getOrDefault(new ReadKey(key.deviceGroup(), partition), List.of()))
+                        .flatMap(List::stream)
+                        .toList();
+                ReadingBlock corrected = readStoredBlock(nearbyRuns, source, readingsIndex);
+                nearbyRuns.forEach(run -> listRows(run, corrected).forEach(this::addToBlock));
+                group.forEach(run -> listRows(run, corrected).forEach(this::checkCorrectionCounts));
+            }
         });
     }
 
@@ -97,21 +99,8 @@ final class FileComparison {
     }
 
     private ReadKey toReadKey(FileRun run) {
-        return toReadKey(run.deviceIndex(), run.getStartMillis(0));
-    }
-
-    private ReadKey toReadKey(int deviceIndex, long startMillis) {
-        return new ReadKey(deviceIndex / DEVICES_PER_READ, grid.getPartition(grid.getInterval(startMillis)));
-    }
-
-    private void addSharedReadings(ReadKey key, ReadingBlock stored) {
-        ReadingQuery query = stored.getQuery();
-        for (AddedReading reading : sharedReadings.getOrDefault(key, List.of())) {
-            if (reading.startMillis() >= query.startMillis() && reading.startMillis() < query.endMillis()) {
-                int offset = (int) grid.getInterval(reading.startMillis() - query.startMillis());
-                stored.addValue(reading.deviceIndex(), offset, reading.wattHours(), 0, reading.flags());
-            }
-        }
+        return new ReadKey(
+                run.deviceIndex() / DEVICES_PER_READ, grid.getPartition(grid.getInterval(run.getStartMillis(0))));
     }
 
     private static ReadingBlock readStoredBlock(List<FileRun> group, ReadingSource source, long readingsIndex) {
@@ -130,24 +119,34 @@ final class FileComparison {
         }
     }
 
-    private void compareRun(FileRun run, ReadingBlock stored) {
+    private List<Row> listRows(FileRun run, ReadingBlock stored) {
         int firstOffset =
                 (int) grid.getInterval(run.getStartMillis(0) - stored.getQuery().startMillis());
-        MeterRange range = validator.meterRanges().apply(run.deviceIndex());
+        List<Row> rows = new ArrayList<>();
         ReadingCursor cursor = run.chunk().openCursor();
-        for (int offset = 0; offset < run.chunk().getReadingCount(); offset += run.getReadingsPerRow()) {
-            long wattHours = 0;
-            for (int part = 0; part < run.getReadingsPerRow() && cursor.advanceReading(); part++) {
-                wattHours += cursor.getEnergyWattHours();
+        for (int offset = 0; cursor.advanceReading(); offset++) {
+            if (offset % run.getReadingsPerRow() == 0) {
+                rows.add(new Row(
+                        run,
+                        offset,
+                        stored,
+                        firstOffset + offset,
+                        cursor.getEnergyWattHours(),
+                        ReadingMarkers.isEstimate(cursor.getIndex())));
             }
-            var row = new Row(
-                    run, offset, stored, firstOffset + offset, wattHours, ReadingMarkers.isEstimate(cursor.getIndex()));
-            if (!isPlausible(range, wattHours, run.getReadingsPerRow())) {
+        }
+        return rows;
+    }
+
+    private void compareRun(FileRun run, ReadingBlock stored) {
+        MeterRange range = validator.meterRanges().apply(run.deviceIndex());
+        for (Row row : listRows(run, stored)) {
+            if (!isPlausible(range, row.wattHours(), run.getReadingsPerRow())) {
                 rejectImpossibleRow(row, range);
             } else if (isCorrection) {
                 reply.setCountedCount(reply.getCountedCount() + 1);
             } else {
-                compareRow(row, range);
+                compareRow(row);
             }
         }
         counted.finishChunk(run.deviceIndex());
@@ -172,70 +171,67 @@ final class FileComparison {
         reply.addProblems(row.run().describeProblem(row.readingOffset(), problem));
     }
 
-    /** A row whose intervals are partly stored gives the missing ones what remains of its energy. */
-    private void compareRow(Row row, MeterRange range) {
-        long storedWattHours = 0;
-        int missingCount = 0;
-        boolean isStoredImpossible = false;
-        boolean isSuperseded = row.isEstimate();
-        for (int part = 0; part < row.run().getReadingsPerRow(); part++) {
-            if (row.getStoredFlags(part) == 0) {
-                missingCount++;
-            } else {
-                storedWattHours += row.stored().getEnergyWattHours(row.run().deviceIndex(), row.blockOffset() + part);
-                isStoredImpossible |= !ReadingFlags.isUsable(row.getStoredFlags(part));
-                isSuperseded &= (row.getStoredFlags(part) & ReadingFlags.ESTIMATED) == 0;
-            }
+    /** Throws if a longer row would still count instead of the corrected {@code row}. */
+    private void checkCorrectionCounts(Row row) {
+        Optional<LongRow> enclosing = row.getLongRows()
+                .findEnclosingRow(
+                        row.blockOffset(), row.blockOffset() + row.run().getReadingsPerRow());
+        if (enclosing.isPresent()) {
+            throw row.run()
+                    .createError(
+                            row.readingOffset(),
+                            "device_id=%s has one reading with interval_start=%s and interval_seconds=%d; correct all of that time"
+                                    .formatted(
+                                            row.run().rows().getDeviceId(),
+                                            Instant.ofEpochMilli(
+                                                    row.stored().getQuery().startMillis()
+                                                            + grid.getStartMillis(enclosing
+                                                                    .get()
+                                                                    .start())),
+                                            enclosing.get().intervalCount() * grid.getIntervalSeconds()));
         }
-        long remainingWattHours = row.wattHours() - storedWattHours;
-        boolean isConsistent = missingCount == 0
-                ? isSuperseded || remainingWattHours == 0
-                : isPlausible(range, remainingWattHours, missingCount);
-        if (isStoredImpossible || !isConsistent) {
-            recordConflict(row, storedWattHours, isStoredImpossible);
-        } else if (missingCount == 0) {
+    }
+
+    private void compareRow(Row row) {
+        if (row.run().getReadingsPerRow() > 1 && row.getLongRows().isCrossed(createLongRow(row))) {
+            reportConflict(row, "overlaps a part of an earlier row");
+            return;
+        }
+        Series stored = findSupersedingSeries(row).orElse(null);
+        if (stored == null) {
+            reply.setCountedCount(reply.getCountedCount() + 1);
+            collectRow(counted, row);
+            return;
+        }
+        boolean isPossible = ReadingFlags.isUsable(stored.flags());
+        boolean isEstimateOfActual = row.isEstimate() && (stored.flags() & ReadingFlags.ESTIMATED) == 0;
+        if (isPossible && (isEstimateOfActual || stored.wattHours() == row.wattHours())) {
             reply.setRepeatedCount(reply.getRepeatedCount() + 1);
         } else {
-            fillMissingIntervals(row, remainingWattHours, missingCount);
+            reportConflict(
+                    row,
+                    "conflicts with the %d Wh%s of an earlier upload, file or row"
+                            .formatted(stored.wattHours(), isPossible ? "" : ", flagged impossible,"));
+            collectRow(conflicts, row);
         }
     }
 
-    private void fillMissingIntervals(Row row, long wattHours, int missingCount) {
-        reply.setCountedCount(reply.getCountedCount() + 1);
-        int filledCount = 0;
-        for (int part = 0; filledCount < missingCount; part++) {
-            if (row.getStoredFlags(part) == 0) {
-                addReading(
-                        counted,
-                        row,
-                        part,
-                        EnergySplit.getPartWattHours(wattHours, filledCount++, missingCount),
-                        missingCount > 1);
-            }
+    /** Returns the stored values that count instead of {@code row}. */
+    private Optional<Series> findSupersedingSeries(Row row) {
+        if (row.run().getReadingsPerRow() > 1) {
+            return row.getLongRows().findSupersedingSeries(createLongRow(row));
         }
+        return row.stored().acceptsValue(row.run().deviceIndex(), row.blockOffset(), row.isEstimate())
+                ? Optional.empty()
+                : row.stored().findGridValue(row.run().deviceIndex(), row.blockOffset());
     }
 
-    private void recordConflict(Row row, long storedWattHours, boolean isStoredImpossible) {
+    private void reportConflict(Row row, String cause) {
         reply.setConflictCount(reply.getConflictCount() + 1);
         if (hasRoomForProblem()) {
-            String problem = "%d Wh for device_id=%s conflicts with the %d Wh%s of an earlier upload, file or row"
-                    .formatted(
-                            row.wattHours(),
-                            row.run().rows().getDeviceId(),
-                            storedWattHours,
-                            isStoredImpossible ? ", flagged impossible," : "");
+            String problem = "%d Wh for device_id=%s %s"
+                    .formatted(row.wattHours(), row.run().rows().getDeviceId(), cause);
             reply.addProblems(row.run().describeProblem(row.readingOffset(), problem));
-        }
-        int partCount = row.run().getReadingsPerRow();
-        for (int part = 0; part < partCount; part++) {
-            if (row.getStoredFlags(part) != 0) {
-                addReading(
-                        conflicts,
-                        row,
-                        part,
-                        EnergySplit.getPartWattHours(row.wattHours(), part, partCount),
-                        partCount > 1);
-            }
         }
     }
 
@@ -248,22 +244,43 @@ final class FileComparison {
                 && range.isPlausibleEnergy(Math.ceilDiv(wattHours, partCount), grid.getIntervalSeconds());
     }
 
-    /** Also adds the reading to the block, so that the later rows of the batch are compared with it. */
-    private void addReading(BatchCollector collector, Row row, int part, long wattHours, boolean isSplit) {
-        int deviceIndex = row.run().deviceIndex();
-        int flags = row.isEstimate() ? ReadingFlags.ESTIMATED : 0;
-        row.stored().addValue(deviceIndex, row.blockOffset() + part, (int) wattHours, 0, flags);
-        long startMillis = row.run().getStartMillis(row.readingOffset() + part);
-        List<AddedReading> shared = sharedReadings.get(toReadKey(deviceIndex, startMillis));
-        if (shared != null) {
-            shared.add(new AddedReading(deviceIndex, startMillis, (int) wattHours, flags));
+    private void collectRow(BatchCollector collector, Row row) {
+        addToBlock(row);
+        FileRun run = row.run();
+        long marker = ReadingMarkers.createRowMarker(
+                grid.getInterval(run.getStartMillis(row.readingOffset())), run.getReadingsPerRow(), row.isEstimate());
+        for (int offset = 0; offset < run.getReadingsPerRow(); offset++) {
+            collector.addReading(
+                    run.deviceIndex(), run.getStartMillis(row.readingOffset() + offset), row.wattHours(), marker);
         }
-        collector.addReading(
-                deviceIndex,
-                startMillis,
-                (int) wattHours,
-                (isSplit ? ReadingMarkers.SPLIT_ROW_INDEX : 0)
-                        | (row.isEstimate() ? ReadingMarkers.ESTIMATE_INDEX : 0));
+    }
+
+    /** The later rows of the batch are then compared with {@code row}. */
+    private void addToBlock(Row row) {
+        int deviceIndex = row.run().deviceIndex();
+        if (row.run().getReadingsPerRow() > 1) {
+            row.getLongRows().addRow(createLongRow(row));
+            nextReadingsIndex++;
+        } else if (isCorrection) {
+            row.stored().addCorrection(deviceIndex, row.blockOffset(), row.wattHours());
+        } else {
+            row.stored().addValue(deviceIndex, row.blockOffset(), row.wattHours(), 0, computeFlags(row));
+        }
+    }
+
+    private LongRow createLongRow(Row row) {
+        return new LongRow(
+                row.blockOffset(),
+                row.run().getReadingsPerRow(),
+                row.wattHours(),
+                computeFlags(row),
+                nextReadingsIndex);
+    }
+
+    private int computeFlags(Row row) {
+        return ReadingFlags.PRESENT
+                | (isCorrection ? ReadingFlags.CORRECTED : 0)
+                | (row.isEstimate() ? ReadingFlags.ESTIMATED : 0);
     }
 
     private static final class BatchCollector {

@@ -1,14 +1,11 @@
 package io.gridshed.region.readings;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.readings.ReadingBatch;
-import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.proto.CorrectionEntry;
-import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import io.gridshed.region.control.ControlPlane;
@@ -105,15 +102,7 @@ final class ReadingFileService extends RegionReadingsServiceGrpc.RegionReadingsS
 
     private void appendCorrection(ReadingFileBatch request, List<FileRun> runs) {
         var batch = new ReadingBatch();
-        for (FileRun run : runs) {
-            List<Reading> values = run.chunk().toReadings();
-            ReadingChunk.encodeAll(
-                            run.chunk().getIntervalSeconds(),
-                            run.getReadingsPerRow() > 1
-                                    ? Lists.transform(values, ReadingMarkers::markSplitRow)
-                                    : values)
-                    .forEach(chunk -> batch.addChunk(run.deviceIndex(), chunk));
-        }
+        runs.forEach(run -> batch.addChunk(run.deviceIndex(), run.chunk()));
         var correction = CorrectionEntry.newBuilder()
                 .setRecord(request.getCorrection())
                 .setPackedChunks(UnsafeByteOperations.unsafeWrap(batch.toByteArray()));

@@ -150,8 +150,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     @Override
     public ReadingBlock readBlock(ReadingQuery query) {
-        var block = new ReadingBlock(query, grid.getIntervalSeconds());
-        store.fillBlock(block);
+        ReadingBlock block = ReadingBlock.readBlock(query, grid.getIntervalSeconds(), store::fillBlock);
         // Checking afterwards also covers a deletion during the read.
         changes.checkRetained(query.startMillis(), query.endMillis());
         return block;

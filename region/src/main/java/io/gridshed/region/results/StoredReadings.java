@@ -18,11 +18,17 @@ import org.roaringbitmap.RoaringBitmap;
 record StoredReadings(ReadingSource source, long readingsIndex, VerificationParameters parameters)
         implements ReadingLoader {
 
-    /** Returns the times of all readings that a result with {@code parameters} can depend on. */
+    /** Returns the times of all readings that a result with {@code parameters} can depend on, or that can replace one of its long rows. */
     static List<TimeRange> listInputRanges(VerificationParameters parameters) {
+        return listInputRanges(parameters, parameters.countLeadIntervals());
+    }
+
+    private static List<TimeRange> listInputRanges(VerificationParameters parameters, int marginCount) {
         return new Verifier(parameters)
                 .listInputRanges().stream()
-                        .map(intervals -> convertRange(parameters, intervals))
+                        .map(intervals -> convertRange(
+                                parameters,
+                                new IntervalRange(intervals.start() - marginCount, intervals.end() + marginCount)))
                         .toList();
     }
 
@@ -99,7 +105,7 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
     }
 
     private void checkRetained() {
-        listInputRanges(parameters)
+        listInputRanges(parameters, 0)
                 .forEach(range -> source.readBlock(createQuery(0, 0, /* selectedDevices= */ null, range)));
     }
 

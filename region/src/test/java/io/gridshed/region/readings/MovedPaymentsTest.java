@@ -1,20 +1,27 @@
 package io.gridshed.region.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.core.verification.Verifier;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.readings.PaymentHistory.Device;
@@ -24,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +49,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MovedPaymentsTest {
     private static final int SEED_COUNT = Integer.getInteger("payments.seedCount", 10);
     private static final int DELIVERY_COUNT = 3;
-    private static final int DEVICE_COUNT = 6;
+    private static final List<Integer> ROW_INTERVAL_COUNTS = List.of(1, 1, 1, 1, 1, 1, 5, 15, 30);
+    private static final int DEVICE_COUNT = ROW_INTERVAL_COUNTS.size();
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
     @TempDir
@@ -110,7 +119,8 @@ class MovedPaymentsTest {
         try (var history = new PaymentHistory(directory, deliveryIndex == DELIVERY_COUNT - 1 ? 0 : Long.MAX_VALUE)) {
             var delivery = new RandomDelivery(history, new Random((long) seed * DELIVERY_COUNT + deliveryIndex));
             for (int index = 0; index < DEVICE_COUNT; index++) {
-                enrollDevice(history, InMemoryCluster.REGIONS.get(index % 2));
+                enrollDevice(history, InMemoryCluster.REGIONS.get(index % 2)).rowIntervalCount =
+                        ROW_INTERVAL_COUNTS.get(index);
             }
             history.applyRound("north", history.createEvent("north", 45, 0, 600), history.devices, List.of());
             history.advanceBy(10);
@@ -179,7 +189,9 @@ class MovedPaymentsTest {
         history.advanceBy(900);
         delivery.deliverAllReadings();
         Map<String, Long> payments = new TreeMap<>();
-        ListMultimap<DeviceInterval, String> payers = ArrayListMultimap.create();
+        Map<DeviceInterval, Double> shareSums = new HashMap<>();
+        Map<DeviceInterval, Double> paidShareSums = new HashMap<>();
+        ListMultimap<String, Long> paymentsByDevice = ArrayListMultimap.create();
         Set<DeviceInterval> dueKeys = new LinkedHashSet<>();
         for (InMemoryCell cell : history.cluster.cells) {
             for (RegionEvent event : cell.getState().getEvents()) {
@@ -192,31 +204,58 @@ class MovedPaymentsTest {
                         dueKeys.add(key);
                     }
                 });
-                for (ResultRow row : computeRows(cell, event, window)) {
+                for (Verifier.Explanation explanation : explainRows(cell, event, window)) {
+                    ResultRow row = explanation.row();
+                    paymentsByDevice.put(row.participant().deviceId(), row.shedWh());
                     payments.put(eventName + "/" + row.participant().deviceId(), row.shedWh());
                     assertThat(row.missingIntervalCount())
                             .as("%s of %s", row, eventName)
                             .isZero();
-                    listPaidKeys(row.participant(), window).forEach(key -> payers.put(key, eventName));
+                    addShares(explanation, window, shareSums);
+                    // A device has no baseline days in a region to which it has moved.
+                    if (!row.flags().contains(ResultFlag.INSUFFICIENT_HISTORY)) {
+                        addShares(explanation, window, paidShareSums);
+                    }
                 }
             }
         }
-        Sets.union(dueKeys, payers.keySet())
-                .forEach(key -> assertThat(payers.get(key))
-                        .as("The payers of %s, curtailed by %s", key, history.obeyedEvents.get(key))
-                        .hasSize(1));
+        Sets.union(dueKeys, shareSums.keySet())
+                .forEach(key -> assertThat(shareSums.getOrDefault(key, 0.0))
+                        .as("The sum of the shares of %s, curtailed by %s", key, history.obeyedEvents.get(key))
+                        .isCloseTo(1, within(1e-9)));
+        paymentsByDevice.asMap().forEach((deviceId, paidWattHours) -> {
+            int shedWattHours = paidShareSums.keySet().stream()
+                    .filter(key -> key.deviceId().equals(deviceId))
+                    .mapToInt(key -> history.shedWattHours.getOrDefault(key, 0))
+                    .sum();
+            assertThat(paidWattHours.stream().mapToDouble(Long::doubleValue).sum())
+                    .as("The payments of device_id=%s", deviceId)
+                    .isCloseTo(shedWattHours, within(0.5 * paidWattHours.size()));
+        });
         return payments;
     }
 
-    private static List<DeviceInterval> listPaidKeys(Participant participant, EventWindow window) {
-        return IntStream.range(0, (int) ((window.endMillis() - window.startMillis()) / 60_000))
-                .filter(offset -> participant.excludedIntervals().stream()
-                        .allMatch(range -> range.countIntervalsWithin(offset, offset + 1) == 0))
-                .mapToObj(offset -> new DeviceInterval(participant.deviceId(), window.startMillis() + offset * 60_000L))
-                .toList();
+    /** Adds the event's share of each reading that overlaps its window to each interval of that reading. */
+    private static void addShares(
+            Verifier.Explanation explanation, EventWindow window, Map<DeviceInterval, Double> shareSums) {
+        Participant participant = explanation.row().participant();
+        DeviceReadings readings = explanation.readings();
+        for (int index = 0; index < readings.flags().length; index++) {
+            int start = readings.intervalOffsets()[index];
+            int end = start + ReadingFlags.getIntervalCount(readings.flags()[index]);
+            double share = participant.computeShare(start, end).computeFraction();
+            if (share > 0 && Math.max(start, 0) < Math.min(end, (window.endMillis() - window.startMillis()) / 60_000)) {
+                IntStream.range(start, end)
+                        .forEach(offset -> shareSums.merge(
+                                new DeviceInterval(participant.deviceId(), window.startMillis() + offset * 60_000L),
+                                share,
+                                Double::sum));
+            }
+        }
     }
 
-    private static List<ResultRow> computeRows(InMemoryCell cell, RegionEvent event, EventWindow window) {
+    /** Also checks that each row follows from the readings of its proof. */
+    private static List<Verifier.Explanation> explainRows(InMemoryCell cell, RegionEvent event, EventWindow window) {
         var parameters = new VerificationParameters(
                 BaselineMethod.AVERAGE_10,
                 Instant.ofEpochMilli(window.startMillis()),
@@ -242,7 +281,14 @@ class MovedPaymentsTest {
                 .toList();
         var participants =
                 new EventParticipants(event, otherEvents, cell.getState().getRegistry(), parameters);
-        return InMemoryResult.computeResult(parameters, participants.listParticipants(0, List.of()), loader)
-                .rows();
+        var verifier = new Verifier(parameters);
+        List<Participant> page = participants.listParticipants(0, List.of());
+        List<Verifier.Explanation> explanations = page.stream()
+                .map(verifier.createExplainer(page, loader, List.of()))
+                .toList();
+        var proofReadings = new InMemoryReadings(Lists.transform(explanations, Verifier.Explanation::readings));
+        assertThat(InMemoryResult.computeResult(parameters, page, proofReadings).rows())
+                .isEqualTo(Lists.transform(explanations, Verifier.Explanation::row));
+        return explanations;
     }
 }

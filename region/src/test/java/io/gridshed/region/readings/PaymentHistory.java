@@ -17,7 +17,9 @@ import io.gridshed.protocol.message.SequenceNumber;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Runs events on devices that obey their newest command, and records the readings and the curtailments that result. */
@@ -32,6 +34,11 @@ final class PaymentHistory implements AutoCloseable {
     static final class Device {
         final String deviceId;
         final List<Reading> unsentReadings = new ArrayList<>();
+        final List<FileRow> unsentRows = new ArrayList<>();
+
+        /** Above 1, the device's readings wait until its meter system has summed them into rows of this many intervals. */
+        int rowIntervalCount = 1;
+
         boolean isOnline = true;
 
         private SequenceNumber appliedNumber = new SequenceNumber(0, 0);
@@ -65,6 +72,8 @@ final class PaymentHistory implements AutoCloseable {
 
     /** The events, as region/event_id, that really curtailed each interval. */
     final SetMultimap<DeviceInterval, String> obeyedEvents = LinkedHashMultimap.create();
+
+    final Map<DeviceInterval, Integer> shedWattHours = new HashMap<>();
 
     private int eventCount;
 
@@ -154,6 +163,7 @@ final class PaymentHistory implements AutoCloseable {
         if (fromMillis + STEP_MILLIS == intervalStartMillis + INTERVAL_MILLIS) {
             device.unsentReadings.add(new Reading(
                     intervalStartMillis, 60 - device.curtailedSeconds, device.curtailedSeconds, device.appliedNumber));
+            shedWattHours.put(new DeviceInterval(device.deviceId, intervalStartMillis), device.curtailedSeconds);
             device.curtailedSeconds = 0;
         }
     }

@@ -16,6 +16,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.region.readings.PaymentHistory.Device;
 import io.gridshed.server.readings.proto.ReadingFileBatch;
 import io.gridshed.server.readings.proto.ReadingFileReply;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -24,7 +25,10 @@ import java.util.Set;
 record RandomDelivery(PaymentHistory history, Random random) {
     void deliverSomeReadings() {
         for (int count = random.nextInt(4); count > 0; count--) {
-            deliverBatch(chooseItem(history.devices));
+            Device device = chooseItem(history.devices);
+            if (device.rowIntervalCount == 1) {
+                deliverBatch(device);
+            }
         }
         chooseItem(history.cluster.cells).deliverTo(chooseItem(history.cluster.cells));
     }
@@ -32,8 +36,13 @@ record RandomDelivery(PaymentHistory history, Random random) {
     /** Every device must be enrolled. */
     void deliverAllReadings() {
         for (Device device : history.devices) {
-            while (!device.unsentReadings.isEmpty()) {
+            createRows(device);
+            Collections.shuffle(device.unsentRows, random);
+            while (!device.unsentReadings.isEmpty() || !device.unsentRows.isEmpty()) {
                 deliverBatch(device);
+                for (int count = random.nextInt(10); count > 0 && !device.unsentRows.isEmpty(); count--) {
+                    importRow(device, device.unsentRows.removeLast());
+                }
             }
         }
         history.cluster.cells.forEach(sender -> history.cluster.cells.forEach(sender::deliverTo));
@@ -82,8 +91,7 @@ record RandomDelivery(PaymentHistory history, Random random) {
 
     /** Sends the readings of one storage partition to their owners in the center's list, and returns them. */
     private List<Reading> importReadings(Device device, List<Reading> readings) {
-        DeviceDirectory directory = history.cluster.center.getDirectory();
-        OwnershipPeriods periods = directory.getOwnershipPeriods(directory.findDeviceIndex(device.deviceId));
+        OwnershipPeriods periods = getOwnershipPeriods(device);
         List<Reading> owned = readings.stream()
                 .filter(reading -> reading.intervalStartMillis() < periods.getEndMillis()
                         && getPartition(reading) == getPartition(readings.getFirst()))
@@ -106,6 +114,45 @@ record RandomDelivery(PaymentHistory history, Random random) {
                             .isEqualTo(rows.size());
                 });
         return owned;
+    }
+
+    /** Sums the readings into rows that have one owner. In turn, a row replaces all, one or none of its readings. */
+    private void createRows(Device device) {
+        int intervalCount = device.rowIntervalCount;
+        Multimaps.asMap(Multimaps.index(
+                        device.unsentReadings,
+                        reading -> InMemoryCluster.GRID.getInterval(reading.intervalStartMillis()) / intervalCount))
+                .forEach((rowNumber, readings) -> {
+                    long startMillis = readings.getFirst().intervalStartMillis();
+                    if (intervalCount > 1
+                            && readings.size() == intervalCount
+                            && getOwnershipPeriods(device).getNextChangeMillis(startMillis)
+                                    > readings.getLast().intervalStartMillis()) {
+                        int wattHours = readings.stream()
+                                .mapToInt(Reading::energyWattHours)
+                                .sum();
+                        device.unsentRows.add(new FileRow(
+                                device.deviceId, startMillis, intervalCount, wattHours, /* isEstimate= */ false));
+                        int replacedCount = List.of(intervalCount, 1, 0).get((int) (rowNumber % 3));
+                        device.unsentReadings.removeAll(Set.copyOf(readings.subList(0, replacedCount)));
+                    }
+                });
+    }
+
+    private void importRow(Device device, FileRow row) {
+        String region = getOwnershipPeriods(device).findOwner(row.startMillis()).orElseThrow();
+        ReadingFileReply reply = history.cluster
+                .getCell(region)
+                .files
+                .storeBatch(row.createBatch(region).build());
+        assertThat(reply.getCountedCount() + reply.getRepeatedCount())
+                .as("%s", reply)
+                .isOne();
+    }
+
+    private OwnershipPeriods getOwnershipPeriods(Device device) {
+        DeviceDirectory directory = history.cluster.center.getDirectory();
+        return directory.getOwnershipPeriods(directory.findDeviceIndex(device.deviceId));
     }
 
     private static long getPartition(Reading reading) {

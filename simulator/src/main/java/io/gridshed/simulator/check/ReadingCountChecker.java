@@ -24,7 +24,7 @@ import java.util.Objects;
 
 /**
  * P7: a result row counts every reading of its window that was acknowledged before the version was requested, counts
- * the energy that the device sent, and shares no interval with another row. It may exclude an interval only if {@link
+ * the energy that the device sent, and its shares and those of another row sum to at most one. It may exclude or share an interval only if {@link
  * IntervalClaims} finds that another event or region may own it, or that the event may have been paused.
  */
 final class ReadingCountChecker extends PromiseChecker {
@@ -38,6 +38,10 @@ final class ReadingCountChecker extends PromiseChecker {
         final boolean hasExactExclusions;
 
         final BitSet excludedOffsets;
+
+        /** The counted readings, each multiplied by the event's share. */
+        final double shareSum;
+
         int requiredCount;
         int knownCount;
         long knownWattHours;
@@ -47,6 +51,10 @@ final class ReadingCountChecker extends PromiseChecker {
             this.actualWattHours = actualWattHours;
             this.excludedOffsets = excludedOffsets;
             isControl = row.isControl();
+            shareSum = readingCount
+                    - getPartialShares(row).values().stream()
+                            .mapToDouble(share -> 1 - share)
+                            .sum();
             hasExactExclusions = row.excludedIntervals() != null;
         }
 
@@ -75,6 +83,9 @@ final class ReadingCountChecker extends PromiseChecker {
 
     /** The regions must have been connected for this long, after the recovery from any earlier fault. */
     private static final long CONNECTED_MICROS = 5 * RunFacts.MICROS_PER_SECOND;
+
+    /** Exceeds the floating-point error of a sum of shares. */
+    private static final double SHARE_TOLERANCE = 1e-9;
 
     private static final Comparator<ResultVersionKey> CHAIN_ORDER =
             Comparator.comparing(ResultVersionKey::eventId).thenComparing(ResultVersionKey::site);
@@ -155,7 +166,18 @@ final class ReadingCountChecker extends PromiseChecker {
                                 .formatted(describeRow(version, device), startSeconds));
             }
         }
+        for (int offset : getPartialShares(row).keySet()) {
+            long startSeconds = version.startSeconds + (long) offset * intervalSeconds;
+            checkCase(
+                    claims.mayExclude(row, device, startSeconds, offset),
+                    () -> "%s: shares the interval of start_epoch_s=%d, which no other event can own"
+                            .formatted(describeRow(version, device), startSeconds));
+        }
         return excluded;
+    }
+
+    private static Map<Integer, Double> getPartialShares(ResultRowRecord row) {
+        return Objects.requireNonNullElse(row.partialShares(), Map.of());
     }
 
     /** Returns the offset of the interval that contains {@code seconds}, limited to the window and its end. */
@@ -256,7 +278,7 @@ final class ReadingCountChecker extends PromiseChecker {
             long unionSeconds =
                     Math.max(version.endSeconds, other.endSeconds) - Math.min(version.startSeconds, other.startSeconds);
             checkCase(
-                    row.readingCount + otherRow.readingCount <= unionSeconds / intervalSeconds,
+                    row.shareSum + otherRow.shareSum <= (double) unionSeconds / intervalSeconds + SHARE_TOLERANCE,
                     () -> describeRow(version, device) + ": counts an interval that " + other.key + " counts too");
         }
     }

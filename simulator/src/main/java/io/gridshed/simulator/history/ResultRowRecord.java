@@ -3,6 +3,7 @@ package io.gridshed.simulator.history;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.gridshed.core.verification.IntervalRange;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstInterval the offset in the window from which the device's stratum is measured
  * @param isControl whether no round selected the device
  * @param excludedIntervals the offsets that the row does not claim for its event; null if the history does not say
+ * @param partialShares by offset, the event's share of each interval of the window that it shares with other events
  */
 public record ResultRowRecord(
         String eventId,
@@ -24,7 +26,8 @@ public record ResultRowRecord(
         @Nullable Integer readingCount,
         int firstInterval,
         @JsonProperty("is_control") boolean isControl,
-        @Nullable List<IntervalRange> excludedIntervals) {
+        @Nullable List<IntervalRange> excludedIntervals,
+        @Nullable Map<Integer, Double> partialShares) {
     /** Describes a treated device that is measured over the whole window. */
     public ResultRowRecord(
             String eventId,
@@ -44,6 +47,7 @@ public record ResultRowRecord(
                 readingCount,
                 0,
                 /* isControl= */ false,
-                /* excludedIntervals= */ List.of());
+                /* excludedIntervals= */ List.of(),
+                Map.of());
     }
 }

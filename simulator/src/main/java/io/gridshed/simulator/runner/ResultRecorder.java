@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +130,19 @@ final class ResultRecorder {
                                 .resolveEventFacts()
                                 .findFirstInterval(row.participant().stratum())),
                 !row.participant().treated(),
-                row.participant().excludedIntervals());
+                row.participant().excludedIntervals(),
+                findPartialShares(row, manifest.parameters().countWindowIntervals()));
+    }
+
+    private static Map<Integer, Double> findPartialShares(ResultRow row, int windowCount) {
+        Map<Integer, Double> shares = new TreeMap<>();
+        for (int offset = 0; offset < windowCount && row.flags().contains(ResultFlag.SHARED_INTERVALS); offset++) {
+            double share = row.participant().computeShare(offset, offset + 1).computeFraction();
+            if (share > 0 && share < 1) {
+                shares.put(offset, share);
+            }
+        }
+        return shares;
     }
 
     private void recordVersion(ResultVersion version, @Nullable Long requestedMicros) {

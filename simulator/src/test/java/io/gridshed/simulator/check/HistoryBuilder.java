@@ -25,6 +25,7 @@ import io.gridshed.simulator.history.ServerFaultRecord.Server;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Builds small histories. Times are seconds from the start of the run, and each request takes one second. */
@@ -309,6 +310,24 @@ final class HistoryBuilder {
                 new ResultRowRecord(eventId, "north", 1, "n1", shedWattHours, actualWattHours, readingCount));
     }
 
+    /** Adds a row of n1 that counts three intervals with 60 Wh, and has {@code share} of each. */
+    HistoryBuilder addSharedResultRow(String eventId, double share) {
+        return addRecord(
+                HistoryFile.RESULT_ROWS,
+                new ResultRowRecord(
+                        eventId,
+                        "north",
+                        1,
+                        "n1",
+                        10.0,
+                        60L,
+                        3,
+                        0,
+                        /* isControl= */ false,
+                        List.of(),
+                        Map.of(0, share, 1, share, 2, share)));
+    }
+
     HistoryBuilder addLateResultRow(int readingCount, int firstInterval) {
         return addRecord(
                 HistoryFile.RESULT_ROWS,
@@ -322,7 +341,8 @@ final class HistoryBuilder {
                         readingCount,
                         firstInterval,
                         /* isControl= */ false,
-                        List.of(new IntervalRange(0, firstInterval))));
+                        List.of(new IntervalRange(0, firstInterval)),
+                        Map.of()));
     }
 
     /** Adds a row of n1 in E1 that claims only the window's offsets from {@code fromOffset} to {@code toOffset}, exclusive. */
@@ -340,7 +360,8 @@ final class HistoryBuilder {
                         readingCount,
                         0,
                         isControl,
-                        List.of(new IntervalRange(0, fromOffset), new IntervalRange(toOffset, 3))));
+                        List.of(new IntervalRange(0, fromOffset), new IntervalRange(toOffset, 3)),
+                        Map.of()));
     }
 
     HistoryBuilder acknowledgeReadings(double seconds, int firstInterval, int count, long wattHours) {

@@ -224,6 +224,24 @@ class ResultPromisesTest {
                     .assertViolates("counts too", Promise.P7);
         }
 
+        @Test
+        void detectsSharesThatSumToMoreThanOne() {
+            createDividedHistory(0.4).assertKeeps(Promise.P7);
+            createDividedHistory(0.5).assertViolates("counts too", Promise.P7);
+        }
+
+        private static HistoryBuilder createDividedHistory(double secondShare) {
+            return createSharedHistory(10)
+                    .addSharedResultRow("E1", 0.6)
+                    .readManifest(300, true, "E2", "north", 1, "b", null, 0.01)
+                    .addSharedResultRow("E2", secondShare);
+        }
+
+        @Test
+        void detectsShareThatNoOtherEventCanHave() {
+            createMeteredHistory(200).addSharedResultRow("E1", 0.6).assertViolates("shares the interval", Promise.P7);
+        }
+
         /** The window's three readings total 60 Wh, and the last is acknowledged at {@code lastSeconds}. */
         private static HistoryBuilder createMeteredHistory(int lastSeconds) {
             return new HistoryBuilder(400)

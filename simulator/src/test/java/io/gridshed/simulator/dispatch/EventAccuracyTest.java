@@ -71,7 +71,6 @@ class EventAccuracyTest {
 
     /** The mean of 1,000 trials has a standard error of 1.4%. */
     @Test
-    @ExpectedToFail(value = "The total of 100 devices is biased by about -6%", withExceptions = AssertionError.class)
     void verifiesASmallFleetWithinThreePercentOnAverage() {
         var study = new EventAccuracyStudy(Timeline.SINGLE, LoopFleet.PHYSICAL, 100, 300);
 

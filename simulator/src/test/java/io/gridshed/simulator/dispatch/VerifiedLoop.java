@@ -106,7 +106,7 @@ final class VerifiedLoop {
         }
     }
 
-    /** Returns readings whose offsets count from the origin. */
+    /** Returns readings whose offsets count from the origin. They start an hour before it. */
     private DeviceReadings replayDevice(int deviceIndex, int intervalSeconds, ShedLedgers ledgers) {
         DeviceType type = region.state.getRegistry().getDeviceType(deviceIndex);
         Appliance appliance = model.createAppliance(deviceIndex, type, region.name);
@@ -115,6 +115,12 @@ final class VerifiedLoop {
                 model.createRecord(deviceIndex, type, region.name).build());
         var readings = new DeviceReadings.Builder();
         long intervalMillis = intervalSeconds * 1000L;
+        int[] historyWh = new int[3600 / intervalSeconds];
+        appliance.fillHistory(
+                originMillis - historyWh.length * intervalMillis, intervalSeconds, historyWh, historyWh.length);
+        for (int index = 0; index < historyWh.length; index++) {
+            readings.acceptReading(index - historyWh.length, historyWh[index], ReadingFlags.PRESENT);
+        }
         long counterWh = 0;
         for (int offset = 0; offset < (loop.getNowMillis() - originMillis) / intervalMillis; offset++) {
             long startMillis = originMillis + offset * intervalMillis;

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.io.Closer;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.ReadingCursor;
@@ -170,9 +171,10 @@ final class Memtable implements AutoCloseable {
             run.firstInterval = interval;
             run.readingCount = cursor.advanceRun(
                     run.energyWattHours, (int) Math.min(maxRunLength, partitionEndInterval - interval));
+            long rowIntervalCount = ReadingMarkers.getIntervalCount(cursor.getIndex());
             boolean isImpossible = range != null
-                    && (run.energyWattHours[0] < range.getMinimumWattHours()
-                            || run.energyWattHours[0] > range.getMaximumWattHours());
+                    && (run.energyWattHours[0] < rowIntervalCount * range.getMinimumWattHours()
+                            || run.energyWattHours[0] > rowIntervalCount * range.getMaximumWattHours());
             run.kind = isImpossible ? ReadingRun.KIND_IMPOSSIBLE : usualKind;
             run.curtailedSeconds = cursor.getCurtailedSeconds();
             run.appliedEpoch = cursor.getEpoch();

@@ -1,5 +1,9 @@
 package io.gridshed.region.readings.store;
 
+import io.gridshed.core.readings.LongRow;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.readings.ReadingMarkers;
+
 /**
  * The values that one log entry stored for consecutive intervals of one device, all with the same status and in the
  * same partition. A scan reuses one instance, so that it allocates nothing per run.
@@ -23,4 +27,16 @@ final class ReadingRun {
     int curtailedSeconds;
     long appliedEpoch;
     long appliedIndex;
+
+    /** Returns the row that the reading at {@code runOffset} repeats, with offsets from {@code originInterval}. */
+    LongRow createLongRow(int runOffset, long originInterval) {
+        return new LongRow(
+                (int) (ReadingMarkers.findFirstInterval(appliedIndex, firstInterval + runOffset) - originInterval),
+                ReadingMarkers.getIntervalCount(appliedIndex),
+                energyWattHours[runOffset],
+                ReadingFlags.PRESENT
+                        | (kind == KIND_CORRECTION ? ReadingFlags.CORRECTED : 0)
+                        | (ReadingMarkers.isEstimate(appliedIndex) ? ReadingFlags.ESTIMATED : 0),
+                logIndex);
+    }
 }

@@ -249,6 +249,12 @@ public final class SegmentStore implements ReadingStore {
         int blockOffset = (int) (startInterval - firstInterval);
         int runOffset = (int) (startInterval - run.firstInterval);
         int count = (int) (endInterval - startInterval);
+        if (ReadingMarkers.getIntervalCount(run.appliedIndex) > 1) {
+            for (int i = 0; run.kind != ReadingRun.KIND_IMPOSSIBLE && i < count; i++) {
+                block.addLongRow(run.deviceIndex, blockOffset + i, run.createLongRow(runOffset + i, firstInterval));
+            }
+            return;
+        }
         block.recordIndexes(run.deviceIndex, blockOffset, count, run.appliedIndex, run.logIndex);
         boolean isSplit =
                 ReadingMarkers.isSplitRow(run.appliedIndex) && block.getQuery().containsDevice(run.deviceIndex);

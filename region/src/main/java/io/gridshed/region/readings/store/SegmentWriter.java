@@ -73,8 +73,10 @@ final class SegmentWriter implements Closeable {
         while (offsets.size() <= run.deviceIndex / Segment.DEVICES_PER_BLOCK) {
             finishBlock();
         }
-        // An actual value that equals an estimate still replaces it, and so is not a resent one.
-        int resentCount = run.kind == ReadingRun.KIND_CORRECTION || ReadingMarkers.isEstimate(run.appliedIndex)
+        // An actual value that equals an estimate or a long row is not a resent one.
+        int resentCount = run.kind == ReadingRun.KIND_CORRECTION
+                        || ReadingMarkers.isEstimate(run.appliedIndex)
+                        || ReadingMarkers.getIntervalCount(run.appliedIndex) > 1
                 ? 0
                 : recordFirstValues(run);
         if (resentCount < run.readingCount) {

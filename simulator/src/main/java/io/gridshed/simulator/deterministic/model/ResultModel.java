@@ -33,17 +33,20 @@ public final class ResultModel {
      * The intervals of the treated devices.
      *
      * @param windowKeys those in the window and its ramps
-     * @param creditedKeys those of {@code windowKeys} that count for the event
-     * @param paidKeys those of {@code creditedKeys} that are not in a ramp
+     * @param creditedShares the event's share of those of {@code windowKeys} that count for it
+     * @param paidKeys those of {@code creditedShares} that are not in a ramp
      * @param commandedKeys those in the window in which the event commanded the device throughout
      * @param missingKeys those of {@code windowKeys} that are not excluded and have no reading
      */
     private record Content(
             Set<ReadingModel.Key> windowKeys,
-            Set<ReadingModel.Key> creditedKeys,
+            Map<ReadingModel.Key, Double> creditedShares,
             Set<ReadingModel.Key> paidKeys,
             Set<ReadingModel.Key> commandedKeys,
             Set<ReadingModel.Key> missingKeys) {}
+
+    /** Exceeds the floating-point error of a sum of shares. */
+    private static final double SHARE_TOLERANCE = 1e-9;
 
     private final EventModel events;
     private final ReadingModel readings;
@@ -112,7 +115,7 @@ public final class ResultModel {
         Version version = identifyVersion(manifest);
         var content = new Content(
                 new LinkedHashSet<>(),
-                new LinkedHashSet<>(),
+                new LinkedHashMap<>(),
                 new HashSet<>(),
                 new LinkedHashSet<>(),
                 new LinkedHashSet<>());
@@ -146,7 +149,8 @@ public final class ResultModel {
                 }
                 int inputIndex = Ints.indexOf(inputs.intervalOffsets(), offset);
                 if (inputIndex >= 0) {
-                    content.creditedKeys().add(key);
+                    content.creditedShares()
+                            .put(key, device.computeShare(offset, offset + 1).computeFraction());
                     if (offset >= 0 && offset < intervalCount) {
                         content.paidKeys().add(key);
                     }
@@ -172,17 +176,22 @@ public final class ResultModel {
 
     /** Checks the versions that are paid for, all of which were brought up to date after {@code requestedMicros}. */
     public void checkSettlement(List<RegionalManifest> manifests, long requestedMicros) {
-        Map<ReadingModel.Key, Version> owners = new HashMap<>();
+        Map<ReadingModel.Key, Double> shareSums = new HashMap<>();
+        Map<ReadingModel.Key, Double> paidShareSums = new HashMap<>();
         Map<Version, Content> settled = new LinkedHashMap<>();
         manifests.stream()
                 .filter(this::hasRows)
                 .map(ResultModel::identifyVersion)
                 .forEach(version -> settled.put(version, requireNonNull(contents.get(version))));
         settled.forEach((version, content) -> {
-            for (ReadingModel.Key key : content.creditedKeys()) {
-                Version other = owners.put(key, version);
-                report.checkCase(Promise.P7, other == null, () -> key + " counts in both " + other + " and " + version);
-            }
+            content.creditedShares().forEach((key, share) -> {
+                double shareSum = shareSums.merge(key, share, Double::sum);
+                paidShareSums.merge(key, content.paidKeys().contains(key) ? share : 0, Double::sum);
+                report.checkCase(
+                        Promise.P7,
+                        shareSum <= 1 + SHARE_TOLERANCE,
+                        () -> key + " counts in both " + version + " and another version, with share_sum=" + shareSum);
+            });
         });
         // A lost version stays the newest (docs/backup.md), so no later reading can enter it. checkRows covers the
         // earlier ones.
@@ -200,8 +209,9 @@ public final class ResultModel {
                         && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,
-                            owners.containsKey(key),
-                            () -> key + " was curtailed throughout for " + version + ", but counts for no event");
+                            shareSums.getOrDefault(key, 0.0) >= 1 - SHARE_TOLERANCE,
+                            () -> key + " was curtailed throughout for " + version + ", but has share_sum="
+                                    + shareSums.get(key));
                 }
             }
         });
@@ -210,10 +220,9 @@ public final class ResultModel {
                 if (findUpload(key, requestedMicros).isPresent() && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,
-                            settled.values().stream()
-                                    .anyMatch(other -> other.paidKeys().contains(key)),
+                            paidShareSums.getOrDefault(key, 0.0) >= 1 - SHARE_TOLERANCE,
                             () -> key + " was commanded in the window of " + version
-                                    + ", but counts in no event's window");
+                                    + ", but the events' windows have share_sum=" + paidShareSums.get(key));
                 }
             }
         });

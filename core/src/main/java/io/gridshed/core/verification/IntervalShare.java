@@ -1,0 +1,59 @@
+package io.gridshed.core.verification;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/**
+ * An event's share, {@code ownWeight / totalWeight}, of each of a device's intervals from {@code start} to {@code end}, exclusive. The
+ * shares of all events in one interval have the same total weight and precedence, and sum to one.
+ *
+ * @param precedence a reading of several intervals is divided by the weights of those with the highest precedence
+ */
+public record IntervalShare(int start, int end, long ownWeight, long totalWeight, int precedence) {
+    private static final int MAX_PRECEDENCE = 8;
+
+    public IntervalShare {
+        checkArgument(
+                start < end && ownWeight >= 0 && ownWeight <= totalWeight && totalWeight > 0,
+                "own_weight=%s of total_weight=%s from start=%s to end=%s is not a share",
+                ownWeight,
+                totalWeight,
+                start,
+                end);
+    }
+
+    /** Returns the share that keeps every reading with an interval in {@code range} out of the result. */
+    public static IntervalShare createExclusion(IntervalRange range) {
+        return new IntervalShare(range.start(), range.end(), 0, 1, MAX_PRECEDENCE);
+    }
+
+    /** Returns the share of one reading from {@code start} to {@code end}. It is one if none of {@code shares} overlaps the reading. */
+    static IntervalShare combineShares(List<IntervalShare> shares, int start, int end) {
+        long ownWeight = 1;
+        long totalWeight = 1;
+        int precedence = -1;
+        for (IntervalShare share : shares) {
+            int overlapCount = Math.min(end, share.end) - Math.max(start, share.start);
+            if (overlapCount <= 0 || share.precedence < precedence) {
+                continue;
+            }
+            if (share.precedence > precedence) {
+                precedence = share.precedence;
+                ownWeight = 0;
+                totalWeight = 0;
+            }
+            ownWeight += overlapCount * share.ownWeight;
+            totalWeight += overlapCount * share.totalWeight;
+        }
+        return new IntervalShare(start, end, ownWeight, totalWeight, precedence);
+    }
+
+    public IntervalShare withRange(int newStart, int newEnd) {
+        return new IntervalShare(newStart, newEnd, ownWeight, totalWeight, precedence);
+    }
+
+    public double computeFraction() {
+        return (double) ownWeight / (double) totalWeight;
+    }
+}
