@@ -14,6 +14,7 @@ from harness import READING_INTERVAL_S, Cluster, report_check, require_condition
 from mqtt_fleet import POWER_W
 from payments import (
     MIN_CURTAILED_S,
+    check_audits,
     check_credits,
     connect_devices,
     format_time,
@@ -50,12 +51,19 @@ def wait_for_commanded_devices(devices, event_id, min_count):
 
 
 def run_moves(cluster, north_devices):
-    """Returns the moved devices, and the effective_at of the first one."""
+    """Returns the moved online devices, their first effective_at, and a device that moved while it was offline."""
     create_event(cluster, "running", "north", 2 * GROUP_SIZE)
-    curtailed = wait_for_commanded_devices(north_devices, "running", GROUP_SIZE)[:GROUP_SIZE]
+    offline, *curtailed = wait_for_commanded_devices(north_devices, "running", GROUP_SIZE + 1)[: GROUP_SIZE + 1]
+    require_condition(wait_until(lambda: offline.curtailed_periods, 30), "The device did not curtail")
+    offline.stop_device()
+    move_devices(cluster, [offline], "south")
+    released = curtailed[::2]
+    opt_out = {"kind": "opt_out", "event_id": "running", "device_ids": [device.device_id for device in released]}
+    cluster.send_expecting("acknowledged", "POST", "/v1/exemptions", opt_out)
+    time.sleep(4 * READING_INTERVAL_S)
     create_event(cluster, "scheduled", "north", 2 * GROUP_SIZE, start=format_time(time.time() + 60))
     scheduled = wait_for_commanded_devices(
-        [device for device in north_devices if device not in curtailed], "scheduled", GROUP_SIZE
+        [device for device in north_devices if device not in (offline, *curtailed)], "scheduled", GROUP_SIZE
     )
 
     moved = curtailed + scheduled
@@ -70,7 +78,12 @@ def run_moves(cluster, north_devices):
     time.sleep(2 * MIN_CURTAILED_S)
     move_devices(cluster, twice_moved, "east")
     time.sleep(2 * READING_INTERVAL_S)
-    return moved, effective_time
+    for name, group in {"released": released, "scheduled": scheduled, "twice_moved": twice_moved}.items():
+        require_condition(
+            any(period[2] == "destination" for device in group for period in device.curtailed_periods),
+            f"The destination curtailed no device of group={name}",
+        )
+    return moved, effective_time, offline
 
 
 def check_payers(cluster, moved, owners):
@@ -90,6 +103,24 @@ def check_payers(cluster, moved, owners):
     report_check(cluster, "the obeyed event pays", len(obeyed), violations)
 
 
+def check_long_row(cluster, device):
+    """The source credits a row whole, instead of an incomplete finer series, while its offline device may obey it."""
+    start = (int(device.curtailed_periods[0][0]) // READING_INTERVAL_S + 3) * READING_INTERVAL_S
+    versions = []
+    for length_s, energy_wh in [(READING_INTERVAL_S, 0), (3 * READING_INTERVAL_S, 12)]:
+        send_readings(cluster, [(device.device_id, start, length_s, energy_wh)])
+        ((_, rows),) = request_results(cluster, ["running"])
+        versions += [row for row in rows if row["participant"]["device_id"] == device.device_id]
+    before, after = versions
+    actual = (
+        after["readings"]["energy_wh"][-1],
+        after["metered_wh"] - before["metered_wh"],
+        after["shed_wh"] - before["shed_wh"],
+    )
+    expected = (12, 12, 2 * READING_INTERVAL_S * POWER_W // 3600 - 12)
+    report_check(cluster, "a long row is credited whole", 1, [f"{expected=} {actual=} {after=}"] * (actual != expected))
+
+
 def check_files(cluster, device, effective_time):
     """The device belongs to north before effective_time, and to south from then on."""
     start = effective_time - READING_INTERVAL_S
@@ -97,6 +128,8 @@ def check_files(cluster, device, effective_time):
     spanning_report = send_readings(cluster, [(device.device_id, start, 2 * READING_INTERVAL_S, 0)])
     conflict_report = send_readings(cluster, rows)
     # 50 Wh in one interval exceed the default meter range.
+    refusals = [send_readings(cluster, [(*row[:3], 50)], "/v1/reading-corrections?reason=dispute") for row in rows]
+    require_condition(all("impossible for" in str(refusal) for refusal in refusals), f"The first range is too wide: {refusals=}")
     body = f"device_id,region,device_type,rated_kw,meter_max_kw\n{device.device_id},south,water_heater,3.6,24\n"
     cluster.send_expecting("acknowledged", "POST", "/v1/devices", body)
     correction_report = send_readings(cluster, [(*row[:3], 50) for row in rows], "/v1/reading-corrections?reason=dispute")
@@ -115,7 +148,8 @@ def test_moves(cluster):
     regions = {f"{region}{index:03}": region for region, count in DEVICE_COUNTS.items() for index in range(count)}
     devices = connect_devices(cluster, regions, lambda: True)
     time.sleep(READING_INTERVAL_S)
-    moved, effective_time = run_moves(cluster, [device for device in devices if regions[device.device_id] == "north"])
+    moved, effective_time, offline = run_moves(cluster, [device for device in devices if regions[device.device_id] == "north"])
+    devices.remove(offline)
     cluster.send_expecting("acknowledged", "POST", "/v1/cancel-all", {})
     end_time = time.time()
     require_condition(
@@ -132,6 +166,8 @@ def test_moves(cluster):
         device for device in moved if cluster.send_request("GET", f"/v1/devices/{device.device_id}")["region"] == "south"
     )
     check_files(cluster, in_south, effective_time)
+    check_long_row(cluster, offline)
+    check_audits(cluster, ["running"])
 
 
 run_test(test_moves, lambda: Cluster(os.path.abspath(sys.argv[1]), regions=("north", "south", "east"), heap_mb=320))

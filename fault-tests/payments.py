@@ -3,6 +3,7 @@
 import csv
 import io
 import re
+import subprocess
 from collections import Counter, defaultdict
 from datetime import datetime, timezone
 from fractions import Fraction
@@ -57,7 +58,7 @@ def request_results(cluster, event_ids):
                 path = f"/v1/events/{event_id}/results/regions/{manifest['region']}/versions/{manifest['version']}/pages/{page}/evidence"
                 evidence = cluster.send_request("GET", path)
                 rows += [
-                    {**row, "offsets": readings["interval_offsets"]}
+                    {**row, "offsets": readings["interval_offsets"], "readings": readings}
                     for row, readings in zip(evidence["rows"], evidence["readings"])
                 ]
             versions.append((manifest, [row for row in rows if row["participant"]["treated"]]))
@@ -137,3 +138,20 @@ def check_credits(cluster, devices, moved_ids, versions):
         cluster, "each curtailed interval counts, and is paid if it lies in its event's window", outcomes.total(), violations
     )
     return owners
+
+
+def check_audits(cluster, event_ids):
+    violations = []
+    for event_id in event_ids:
+        newest_hash = cluster.send_request("GET", f"/v1/events/{event_id}/results")["versions"][-1]["event"]["hash"]
+        directory = cluster.work_directory / f"export-{event_id}"
+        cluster.run_cli("results", "export", event_id, "--output", directory)
+        public_key = cluster.data_directory / "secrets/results-public.pem"
+        audit = subprocess.run(
+            [cluster.launcher, "results", "audit", directory, "--public-key", public_key, "--newest-hash", newest_hash],
+            capture_output=True,
+            text=True,
+        )
+        if audit.returncode:
+            violations.append(f"event_id={event_id}: {audit.stdout}{audit.stderr}")
+    report_check(cluster, "exports pass the audit", len(event_ids), violations)

@@ -13,6 +13,16 @@ import {
 
 /** @import { Context } from "../core/context.js" */
 
+/** The columns that format version 1 lacks. */
+const ADDED_COLUMNS = [
+  "metering",
+  "handover_seconds",
+  "ramp_in_shed_wh",
+  "ramp_out_shed_wh",
+  "interval_shares",
+  "curtailed_spans",
+];
+
 /**
  * Returns the columns in the order in which they are hashed.
  *
@@ -51,6 +61,9 @@ export function flattenRow({ participant, ...row }) {
       interval_shares: participant.interval_shares
         .map((share) => `${share.start}..${share.end}:${share.own_weight}/${share.total_weight}:${share.precedence}`)
         .join(" "),
+      curtailed_spans: (participant.curtailed_spans ?? [])
+        .map((span) => `${span.start_seconds}..${span.end_seconds}:${span.source}`)
+        .join(" "),
     }),
   };
 }
@@ -74,17 +87,9 @@ export function fetchRowsAsCsv(context, event, version, reportProgress) {
     const { rows } = await context.api.readJson(`${getVersionPath(manifest)}/pages/${index}/rows`);
     return rows.map((row) => {
       // Regions may differ in their format version, and every line needs the same columns.
-      const { metering, handover_seconds, ramp_in_shed_wh, ramp_out_shed_wh, interval_shares, ...columns } =
-        flattenRow(row);
-      return {
-        ...eventColumns,
-        ...columns,
-        metering,
-        handover_seconds,
-        ramp_in_shed_wh,
-        ramp_out_shed_wh,
-        interval_shares,
-      };
+      /** @type {Record<string, string | number | undefined>} */
+      const columns = flattenRow(row);
+      return { ...eventColumns, ...columns, ...Object.fromEntries(ADDED_COLUMNS.map((name) => [name, columns[name]])) };
     });
   });
 }

@@ -22,6 +22,7 @@ export function renderReadings(context, proof, { parameters, region }) {
   const intervals = listProofIntervals(proof, parameters);
   const sumWh = sumValues(intervals, ({ period, shedWh }) => (period === "Event" ? shedWh : 0));
   const rampSumWh = sumValues(intervals, ({ shedWh }) => shedWh) - sumWh;
+  const handoverWh = Number(/^handover (-?\d+)\/1000$/.exec(proof.row.adjustment)?.[1] ?? 0) / 1000;
   const chart = new Chart(
     intervals.find(({ period }) => period === "Event")?.timeMillis ?? startMillis,
     intervals.at(-1)?.endMillis ?? startMillis + intervalMillis,
@@ -71,6 +72,10 @@ export function renderReadings(context, proof, { parameters, region }) {
     proof.row.participant.treated &&
       renderNote(
         "A selected device is credited for the whole window, also before its curtailment and after its release, whatever the cause. Its rebound within the window therefore lowers its shed.",
+      ),
+    handoverWh !== 0 &&
+      renderNote(
+        `The shed includes ${formatNumber(handoverWh, 1)} Wh for the intervals in which the device passed between two events.`,
       ),
     historyCount > 0 && renderNote(`The proof file also has ${formatCount(historyCount, "earlier reading")}.`),
   ]);

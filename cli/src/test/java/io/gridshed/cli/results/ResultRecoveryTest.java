@@ -4,6 +4,7 @@ import static io.gridshed.cli.results.SimulatedRegion.START;
 import static io.gridshed.cli.results.SimulatedRegion.TREATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.ObjectArrays;
 import io.gridshed.cli.results.SimulatedRegion.Kind;
@@ -89,7 +90,8 @@ class ResultRecoveryTest extends OneRegionFixture {
 
         ResultVersion restored = cluster.client.requestVersion("E1");
 
-        assertThat(lost.event().manifest().totals().shedWh()).isEqualTo(HOURLY_SHED_WH);
+        assertThat(lost.event().manifest().totals().shedWh())
+                .isCloseTo(HOURLY_SHED_WH * 58L / 59, within((long) TREATED.size()));
         assertThat(restored.event().manifest().totals().shedWh()).isEqualTo(HOURLY_SHED_WH);
         assertThat(restored.listRegionalManifests().getFirst().lostPeriod()).isNull();
     }

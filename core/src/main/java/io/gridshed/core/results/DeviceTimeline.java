@@ -34,8 +34,15 @@ final class DeviceTimeline {
      */
     record Weights(Map<EventExtent, Long> millisByEvent, int precedence) {}
 
+    private static final int CURTAILED_PRECEDENCE = Phase.WINDOW.precedence + 1;
+
     private final List<Period> periods = new ArrayList<>();
     private final SortedMap<Long, EventExtent> selectionsByLogIndex = new TreeMap<>();
+
+    /** Returns whether weights with {@code precedence} give their interval to the windows of events. */
+    static boolean isSettled(int precedence) {
+        return precedence % CURTAILED_PRECEDENCE == Phase.WINDOW.precedence;
+    }
 
     void addSelection(long logIndex, EventExtent extent) {
         selectionsByLogIndex.put(logIndex, extent);
@@ -98,7 +105,7 @@ final class DeviceTimeline {
                 remaining.remove(range);
             }
         }
-        return new Weights(weights, Phase.WINDOW.precedence + 1 + highestPhase.precedence);
+        return new Weights(weights, CURTAILED_PRECEDENCE + highestPhase.precedence);
     }
 
     /** An interval without a period belongs to the event that curtailed the device last or, before that, selected it first. */

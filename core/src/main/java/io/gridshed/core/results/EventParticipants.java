@@ -5,9 +5,7 @@ import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
@@ -155,7 +153,7 @@ public final class EventParticipants {
      * Returns the participants of a page.
      *
      * @param previousRows the same page of the preceding version. A device keeps the home, feeder and metering that it
-     *     had there, so that a later change of the registry does not move a payment.
+     *     had there, so that a later change of the registry does not move a payment. See also {@link SignedCredit}.
      */
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
         int firstIndex = pageIndex * PAGE_SIZE;
@@ -205,15 +203,21 @@ public final class EventParticipants {
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         String metering = previous == null ? null : previous.metering();
         DeviceRecord record = registry.getCurtailedRecord(event.getEventId(), deviceIndex);
-        List<IntervalRange> foreignIntervals = new ArrayList<>(listUnownedIntervals(deviceIndex));
-        foreignIntervals.addAll(member.isTreated() ? creditedIntervals : List.of());
+        List<IntervalRange> unowned = listUnownedIntervals(deviceIndex);
+        List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
+        List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
-
-        for (IntervalRange range : foreignIntervals) {
-            if (range.countIntervalsWithin(compared.start(), compared.end()) > 0) {
-                intervalShares.add(IntervalShare.createExclusion(range));
-            }
+        addExclusions(unowned, intervalShares);
+        if (previous != null && previous.treated() && !excluded.isEmpty()) {
+            List<IntervalRange> kept = SignedCredit.listKeptIntervals(
+                    previous, excluded, shares.intervalShares(), parameters.countWindowIntervals());
+            kept.forEach(range -> intervalShares.add(IntervalShare.createSignedCredit(range)));
+            RangeSet<Integer> remaining = IntervalRange.toRangeSet(excluded);
+            remaining.removeAll(IntervalRange.toRangeSet(kept));
+            excluded = IntervalRange.fromRangeSet(remaining);
         }
+        addExclusions(lost, intervalShares);
+        boolean hasShares = parameters.resolveMethodVersion() >= 4;
         return new Participant(
                 member.deviceId(),
                 deviceIndex,
@@ -223,12 +227,21 @@ public final class EventParticipants {
                 separatedDevices.contains(deviceIndex) ? stratum + strata.getStratumCount() : stratum,
                 member.isTreated(),
                 history,
-                mergeRanges(Iterables.concat(shares.excludedIntervals(), pauses, foreignIntervals)),
+                mergeRanges(Iterables.concat(excluded, pauses, lost)),
                 metering == null
                         ? MeteringKind.ALL.get(record.getMeteringKind()).getExternalName()
                         : metering,
                 shares.handoverSeconds(),
-                parameters.resolveMethodVersion() < 4 ? null : intervalShares);
+                hasShares ? intervalShares : null,
+                hasShares ? ownership.listSpans(member, timeline) : null);
+    }
+
+    private void addExclusions(List<IntervalRange> ranges, List<IntervalShare> shares) {
+        for (IntervalRange range : ranges) {
+            if (range.countIntervalsWithin(compared.start(), compared.end()) > 0) {
+                shares.add(IntervalShare.createExclusion(range));
+            }
+        }
     }
 
     /** Covers the baseline days too, since the store can hold readings that only waited there for their owner. */
@@ -263,13 +276,6 @@ public final class EventParticipants {
     }
 
     private static List<IntervalRange> mergeRanges(Iterable<IntervalRange> ranges) {
-        if (Iterables.isEmpty(ranges)) {
-            return List.of();
-        }
-        RangeSet<Integer> union = TreeRangeSet.create();
-        ranges.forEach(range -> union.add(Range.closedOpen(range.start(), range.end())));
-        return union.asRanges().stream()
-                .map(range -> new IntervalRange(range.lowerEndpoint(), range.upperEndpoint()))
-                .toList();
+        return Iterables.isEmpty(ranges) ? List.of() : IntervalRange.fromRangeSet(IntervalRange.toRangeSet(ranges));
     }
 }

@@ -1,13 +1,18 @@
 package io.gridshed.core.results;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.results.DeviceTimeline.Period;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.CurtailedSpan;
+import io.gridshed.core.verification.CurtailedSpan.Source;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.VerificationParameters;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +47,7 @@ final class IntervalOwnership {
     private final long reboundMillis;
     private final EventExtent ownExtent;
     private final List<EventExtent> otherExtents;
+    private final boolean hasHandovers;
 
     /** The parts of the adjustment periods that lie outside {@link #measured}. */
     private final List<IntervalRange> adjustmentRanges = new ArrayList<>();
@@ -69,6 +75,9 @@ final class IntervalOwnership {
                         || adjustmentRanges.stream().anyMatch(range -> affectsRange(other, range)))
                 .map(other -> new EventExtent(other, participants, parameters))
                 .toList();
+        var window = new IntervalRange(0, parameters.countWindowIntervals());
+        hasHandovers = parameters.method() == BaselineMethod.CONTROL_GROUP
+                && otherExtents.stream().anyMatch(other -> affectsRange(other.getEvent(), window));
     }
 
     /** Returns the timelines of a page's selected devices by slot, or none if no other event has a device there. */
@@ -110,6 +119,43 @@ final class IntervalOwnership {
         }
         addAdjustmentOverlaps(timeline, excluded);
         return new Shares(excluded, shares, (int) (handoverMillis / 1000));
+    }
+
+    /** Returns the device's periods up to the window's end, from the last one that began before the window. */
+    List<CurtailedSpan> listSpans(Member member, @Nullable DeviceTimeline timeline) {
+        if (!hasHandovers || timeline == null) {
+            return List.of();
+        }
+        List<CurtailedSpan> spans = new ArrayList<>();
+        for (Period period : ImmutableList.sortedCopyOf(
+                Comparator.comparingLong(timeline::getEffectiveStartMillis), timeline.getPeriods())) {
+            int previousEndSeconds =
+                    spans.isEmpty() ? Integer.MIN_VALUE : spans.getLast().endSeconds();
+            int startSeconds =
+                    Math.max(previousEndSeconds, computeWindowSeconds(timeline.getEffectiveStartMillis(period)));
+            int endSeconds = computeWindowSeconds(period.endMillis());
+            if (startSeconds >= endSeconds) {
+                continue;
+            }
+            Source source = period.extent().equals(ownExtent)
+                    ? Source.OWN
+                    : period.extent().getEvent().wasFinishedBy(member.surveyMillis)
+                            ? Source.FINISHED
+                            : Source.CONCURRENT;
+            if (startSeconds <= 0) {
+                spans.clear();
+            } else if (startSeconds == previousEndSeconds && spans.getLast().source() == source) {
+                startSeconds = spans.removeLast().startSeconds();
+            }
+            spans.add(new CurtailedSpan(startSeconds, endSeconds, source));
+        }
+        return spans;
+    }
+
+    /** Rounds up, so that a span reaches into the same last interval as its period. */
+    private int computeWindowSeconds(long timeMillis) {
+        long limitedMillis = Math.min(timeMillis, parameters.windowEnd().toEpochMilli());
+        return (int) Math.ceilDiv(limitedMillis - parameters.windowStart().toEpochMilli(), 1000);
     }
 
     /** Returns whether {@code other} measures an interval of {@code range}, or one of its periods or their rebound reaches into it. */

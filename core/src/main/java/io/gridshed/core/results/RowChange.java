@@ -127,7 +127,10 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
         if (!before.participant().excludedIntervals().equals(after.participant().excludedIntervals())
                 || !before.participant()
                         .resolveIntervalShares()
-                        .equals(after.participant().resolveIntervalShares())) {
+                        .equals(after.participant().resolveIntervalShares())
+                || !before.participant()
+                        .resolveCurtailedSpans()
+                        .equals(after.participant().resolveCurtailedSpans())) {
             causes.add(Cause.SHARED_INTERVALS_CHANGED);
         }
         if (causes.isEmpty() && usesControls) {

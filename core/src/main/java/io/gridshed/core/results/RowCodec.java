@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
@@ -60,7 +61,8 @@ public final class RowCodec {
             "handover_seconds",
             "ramp_in_shed_wh",
             "ramp_out_shed_wh",
-            "interval_shares");
+            "interval_shares",
+            "curtailed_spans");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -69,6 +71,7 @@ public final class RowCodec {
     private static final List<String> VERSION_1_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("metering"));
     private static final List<String> VERSION_2_COLUMNS = COLUMNS.subList(0, COLUMNS.indexOf("interval_shares"));
     private static final Pattern SHARE_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\d+)/(\\d+):(\\d+)");
+    private static final Pattern SPAN_PATTERN = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+):(\\w+)");
     private static final int MAX_BYTES_PER_CHAR = 3;
     private static final VarHandle BIG_ENDIAN_INTS =
             MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -124,6 +127,9 @@ public final class RowCodec {
         }
         if (ramps != null && participant.intervalShares() != null) {
             fields.add(formatList(participant.resolveIntervalShares(), RowCodec::formatShare));
+            fields.add(formatList(
+                    participant.resolveCurtailedSpans(),
+                    span -> span.startSeconds() + ".." + span.endSeconds() + ":" + span.source()));
         }
         return fields;
     }
@@ -132,6 +138,7 @@ public final class RowCodec {
     public static ResultRow parseFields(List<String> fields) {
         Iterator<String> field = fields.iterator();
         Iterator<String> addedField = fields.listIterator(VERSION_1_COLUMNS.size());
+        Iterator<String> sharingField = fields.listIterator(Math.min(fields.size(), VERSION_2_COLUMNS.size()));
         boolean isVersion1 = !addedField.hasNext();
         return new ResultRow(
                 new Participant(
@@ -146,9 +153,8 @@ public final class RowCodec {
                         parseList(field.next(), RowCodec::parseRange),
                         isVersion1 ? null : addedField.next(),
                         isVersion1 ? null : Integer.valueOf(addedField.next()),
-                        fields.size() > VERSION_2_COLUMNS.size()
-                                ? parseList(fields.get(VERSION_2_COLUMNS.size()), RowCodec::parseShare)
-                                : null),
+                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseShare) : null,
+                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -258,6 +264,15 @@ public final class RowCodec {
                 Long.parseLong(matcher.group(3)),
                 Long.parseLong(matcher.group(4)),
                 Integer.parseInt(matcher.group(5)));
+    }
+
+    private static CurtailedSpan parseSpan(String text) {
+        Matcher matcher = SPAN_PATTERN.matcher(text);
+        checkArgument(matcher.matches(), "curtailed_spans='%s' is not START..END:SOURCE", text);
+        return new CurtailedSpan(
+                Integer.parseInt(matcher.group(1)),
+                Integer.parseInt(matcher.group(2)),
+                CurtailedSpan.Source.valueOf(matcher.group(3).toUpperCase(Locale.ROOT)));
     }
 
     private static Set<ResultFlag> parseFlags(String text) {

@@ -32,7 +32,7 @@ record Baseline(long[] profile, long[] multipliers, long[] addends, long[] divis
         return isFloored && energy < 0 ? 0 : energy;
     }
 
-    /** @param ditherWh 0, or a value of {@link RoundingDither} */
+    /** @param ditherWh is added only to the rounded figure */
     Difference subtractReadings(long[] readings, DeviceCredit credit, int start, int end, double ditherWh) {
         double baselineWh = 0;
         double magnitude = 1;

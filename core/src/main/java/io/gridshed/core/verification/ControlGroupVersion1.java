@@ -43,7 +43,14 @@ final class ControlGroupVersion1 implements ControlGroupMethod {
             Profile profile = device.readDevice(device.averageProfiles, control);
             StratumKey key = new StratumKey(control.stratum(), profile != null);
             ControlSums sums = sumsByStratum.computeIfAbsent(
-                    key, _ -> new ControlSums(key, 0, new long[measuredCount], new long[measuredCount], null));
+                    key,
+                    _ -> new ControlSums(
+                            key,
+                            0,
+                            new long[measuredCount],
+                            new long[measuredCount],
+                            /* arms= */ null,
+                            /* exposures= */ null));
             long[] profileValues = (profile == null ? unitProfile : profile).values();
             sumsByStratum.put(key, sums.addControl(device.eventDayValues, profileValues, windowCount));
         }

@@ -19,6 +19,7 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
     private final DeviceInputs device;
     private final Map<StratumKey, ControlSums> controlSums;
     private final Map<ModelKey, StratumModel> models = new HashMap<>();
+    private final Map<String, HandoverRates> ratesByDeviceType = new HashMap<>();
     private final Profile zeroProfile;
     private @Nullable StratumModel currentModel;
 
@@ -31,6 +32,7 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
     @Override
     public List<ControlSums> sumControls(List<Participant> page) {
         Map<StratumKey, ControlSums> sumsByStratum = new HashMap<>();
+        Map<StratumKey, ExposureSums> exposuresByStratum = new HashMap<>();
         for (Participant participant : page) {
             device.selectDevice(participant);
             Profile profile = device.readDevice(device.averageProfiles, participant);
@@ -39,13 +41,22 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
                     new StratumKey(participant.stratum(), profile != null),
                     key -> ControlSums.createEmpty(key, participant.deviceType(), device.positions.measuredCount()));
             sums.requireArms().addDevice(participant.treated(), device.eventDayValues, profileValues);
+            if (!participant.resolveCurtailedSpans().isEmpty()) {
+                addExposures(
+                        participant,
+                        profileValues,
+                        exposuresByStratum.computeIfAbsent(
+                                sums.key(), _ -> ExposureSums.createEmpty(device.windowGridValues.length)));
+            }
             if (!participant.treated()) {
                 sumsByStratum.put(
                         sums.key(),
                         sums.addControl(device.eventDayValues, profileValues, device.positions.windowEnd()));
             }
         }
-        return List.copyOf(sumsByStratum.values());
+        return sumsByStratum.values().stream()
+                .map(sums -> sums.withExposures(exposuresByStratum.get(sums.key())))
+                .toList();
     }
 
     @Override
@@ -87,7 +98,12 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
         if (participant.treated() && sums.reportingCount() < device.parameters.minimumControlCount()) {
             device.flags.add(ResultFlag.SMALL_CONTROL_GROUP);
         }
-        return new Estimate(BaselineMethod.CONTROL_GROUP, baseline, profile.selectedDays(), "", key);
+        return new Estimate(
+                BaselineMethod.CONTROL_GROUP,
+                baseline,
+                profile.selectedDays(),
+                adjustHandovers(participant, baseline),
+                key);
     }
 
     @Override
@@ -101,6 +117,40 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
         return checkNotNull(currentModel).hasVariance(position);
     }
 
+    private void addExposures(Participant participant, long[] profile, ExposureSums sums) {
+        for (int offset = 0; offset < device.windowGridValues.length; offset++) {
+            long profileValue = profile[device.positions.windowStart() + offset];
+            if (device.windowGridValues[offset] != MISSING && profileValue != MISSING) {
+                sums.addReading(
+                        offset, computeExposure(participant, offset), device.windowGridValues[offset], profileValue);
+            }
+        }
+    }
+
+    /** Adjusts the credit of each interval in which the device passed between two events, and returns {@link ResultRow#adjustment}. */
+    private String adjustHandovers(Participant participant, Baseline baseline) {
+        if (!participant.treated() || participant.resolveCurtailedSpans().size() < 2) {
+            return "";
+        }
+        HandoverRates rates = ratesByDeviceType.computeIfAbsent(
+                participant.deviceType(), type -> new HandoverRates(device.parameters, listSums(type)));
+        for (int offset = 0; offset < device.windowGridValues.length; offset++) {
+            Exposure exposure = computeExposure(participant, offset);
+            if (exposure.isHandover()
+                    && device.windowGridValues[offset] != MISSING
+                    && baseline.isDefined(device.positions.windowStart() + offset)) {
+                IntervalShare share =
+                        IntervalShare.combineShares(participant.resolveIntervalShares(), offset, offset + 1);
+                if (share.followsPeriods()) {
+                    device.credit.setHandoverWh(
+                            offset, exposure.computeHandoverWh(rates.getRates(offset), share.computeFraction()));
+                }
+            }
+        }
+        long milliwattHours = device.credit.sumHandoverMilliwattHours();
+        return milliwattHours == 0 ? "" : "handover " + milliwattHours + "/1000";
+    }
+
     /** Crediting nothing to a device without controls and history would bias the total of every small fleet. */
     private Estimate estimateWithoutControls(Participant participant) {
         device.flags.add(ResultFlag.FALLBACK);
@@ -112,6 +162,11 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
         device.flags.remove(ResultFlag.INSUFFICIENT_HISTORY);
         device.flags.add(ResultFlag.METER_BEFORE);
         return new Estimate(matched.method(), leadBaseline, List.of(), "", null);
+    }
+
+    private Exposure computeExposure(Participant participant, int offset) {
+        return Exposure.computeExposure(
+                participant.resolveCurtailedSpans(), offset, device.parameters.intervalSeconds());
     }
 
     private List<ControlSums> listSums(String deviceType) {

@@ -10,8 +10,10 @@ import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param reportingCount the number of controls with a usable reading before the window's end
  * @param profileSums in units of 1/2520 Wh
  * @param arms null in method version 1
+ * @param exposures null unless another event curtails participants during the window
  */
 public record ControlSums(
         StratumKey key,
         long reportingCount,
         long[] readingSums,
         long[] profileSums,
-        @Nullable ArmSums arms) {
+        @Nullable ArmSums arms,
+        @Nullable ExposureSums exposures) {
     /** Adds the sums of equal strata, and orders the result by stratum. Integer sums make the order irrelevant. */
     public static List<ControlSums> mergeSums(Collection<ControlSums> first, Collection<ControlSums> second) {
         Map<StratumKey, ControlSums> merged = new TreeMap<>();
@@ -49,16 +53,30 @@ public record ControlSums(
             }
             hasher.putLong(key.stratum()).putBoolean(key.hasProfile()).putString(arms.deviceType(), UTF_8);
         }
+        if (exposures != null) {
+            exposures.addToHash(hasher);
+        }
         return hasher.hash().toString();
     }
 
-    /** Returns whether a baseline of this stratum depends on the other strata of its device type. */
+    /** Returns whether a row of this stratum depends on the other strata of its device type. */
     public boolean needsPooledControls() {
-        return arms != null && IntStream.range(0, readingSums.length).anyMatch(arms::lacksControls);
+        return exposures != null
+                || (arms != null && IntStream.range(0, readingSums.length).anyMatch(arms::lacksControls));
     }
 
     static ControlSums createEmpty(StratumKey key, String deviceType, int length) {
-        return new ControlSums(key, 0, new long[length], new long[length], ArmSums.createEmpty(deviceType, length));
+        return new ControlSums(
+                key,
+                0,
+                new long[length],
+                new long[length],
+                ArmSums.createEmpty(deviceType, length),
+                /* exposures= */ null);
+    }
+
+    ControlSums withExposures(@Nullable ExposureSums newExposures) {
+        return new ControlSums(key, reportingCount, readingSums, profileSums, arms, newExposures);
     }
 
     ArmSums requireArms() {
@@ -75,7 +93,7 @@ public record ControlSums(
                 isReporting |= position < windowEnd;
             }
         }
-        return new ControlSums(key, reportingCount + (isReporting ? 1 : 0), readingSums, profileSums, arms);
+        return new ControlSums(key, reportingCount + (isReporting ? 1 : 0), readingSums, profileSums, arms, exposures);
     }
 
     /**
@@ -109,6 +127,10 @@ public record ControlSums(
                 reportingCount + other.reportingCount,
                 addArrays(readingSums, other.readingSums),
                 addArrays(profileSums, other.profileSums),
-                arms == null ? null : arms.addSums(other.requireArms()));
+                arms == null ? null : arms.addSums(other.requireArms()),
+                Stream.of(exposures, other.exposures)
+                        .filter(Objects::nonNull)
+                        .reduce(ExposureSums::addSums)
+                        .orElse(null));
     }
 }

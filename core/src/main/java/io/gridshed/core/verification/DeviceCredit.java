@@ -14,6 +14,7 @@ final class DeviceCredit {
     private final boolean[] isExcluded;
     private final long[] ownWeights;
     private final long[] totalWeights;
+    private final long[] handoverMilliwattHours;
     private List<IntervalRange> longRows = List.of();
     private Positions positions;
 
@@ -23,6 +24,7 @@ final class DeviceCredit {
         isExcluded = new boolean[eventPositions.measuredCount()];
         ownWeights = new long[isExcluded.length];
         totalWeights = new long[isExcluded.length];
+        handoverMilliwattHours = new long[eventPositions.countWindowIntervals()];
     }
 
     /**
@@ -34,6 +36,7 @@ final class DeviceCredit {
         Arrays.fill(isExcluded, false);
         Arrays.fill(ownWeights, 1);
         Arrays.fill(totalWeights, 1);
+        Arrays.fill(handoverMilliwattHours, 0);
         List<IntervalShare> shares = participant.resolveIntervalShares();
         shares.forEach(this::setShare);
         for (IntervalRange excluded : participant.excludedIntervals()) {
@@ -93,6 +96,19 @@ final class DeviceCredit {
     /** Returns false for an excluded interval, unless it is part of a long row in which the event has a share. */
     boolean usesReading(int position) {
         return !isExcluded[position] || ownWeights[position] > 0;
+    }
+
+    void setHandoverWh(int windowOffset, double wattHours) {
+        handoverMilliwattHours[windowOffset] = Math.round(1000 * wattHours);
+    }
+
+    /** Returns, for each interval of the window, the value of {@link Exposure#computeHandoverWh} in mWh. */
+    long[] getHandoverMilliwattHours() {
+        return handoverMilliwattHours;
+    }
+
+    long sumHandoverMilliwattHours() {
+        return ProfileBuilder.sumValues(handoverMilliwattHours, 0, handoverMilliwattHours.length);
     }
 
     long getOwnWeight(int position) {

@@ -25,6 +25,9 @@ final class DeviceInputs {
     /** The device's usable readings on the event day, by position. */
     final long[] eventDayValues;
 
+    /** The window's usable readings on the grid, whichever event has them. Only a device with curtailed spans fills it. */
+    final long[] windowGridValues;
+
     final Set<ResultFlag> flags = EnumSet.noneOf(ResultFlag.class);
 
     private final IntervalRange comparedRange;
@@ -39,6 +42,7 @@ final class DeviceInputs {
         averageProfiles = new ProfileBuilder(verifier.averageCalendar, readings);
         fallbackProfiles = new ProfileBuilder(verifier.fallbackCalendar, readings);
         eventDayValues = new long[verifier.fallbackCalendar.positionCount];
+        windowGridValues = new long[positions.countWindowIntervals()];
     }
 
     void selectDevice(Participant participant) {
@@ -62,7 +66,19 @@ final class DeviceInputs {
             flags.add(ResultFlag.FAULTY_METER);
             Arrays.fill(eventDayValues, MISSING);
         }
-        credit.assignShares(participant, readings.listLongRows(calendar.eventDay, comparedRange), eventDayValues);
+        List<IntervalRange> longRows = readings.listLongRows(calendar.eventDay, comparedRange);
+        if (!participant.resolveCurtailedSpans().isEmpty()) {
+            int windowCount = windowGridValues.length;
+            System.arraycopy(eventDayValues, positions.windowStart(), windowGridValues, 0, windowCount);
+            for (IntervalRange row : longRows) {
+                Arrays.fill(
+                        windowGridValues,
+                        Math.clamp(row.start(), 0, windowCount),
+                        Math.clamp(row.end(), 0, windowCount),
+                        MISSING);
+            }
+        }
+        credit.assignShares(participant, longRows, eventDayValues);
         if (parameters.resolveMethodVersion() >= 3) {
             participant.excludedIntervals().forEach(excluded -> excludeAdjustmentIntervals(calendar, excluded));
         }

@@ -11,7 +11,8 @@ import java.util.List;
  * @param precedence a reading of several intervals is divided by the weights of those with the highest precedence
  */
 public record IntervalShare(int start, int end, long ownWeight, long totalWeight, int precedence) {
-    private static final int MAX_PRECEDENCE = 8;
+    private static final int EXCLUSION_PRECEDENCE = 8;
+    private static final int SIGNED_PRECEDENCE = 9;
 
     public IntervalShare {
         checkArgument(
@@ -25,7 +26,21 @@ public record IntervalShare(int start, int end, long ownWeight, long totalWeight
 
     /** Returns the share that keeps every reading with an interval in {@code range} out of the result. */
     public static IntervalShare createExclusion(IntervalRange range) {
-        return new IntervalShare(range.start(), range.end(), 0, 1, MAX_PRECEDENCE);
+        return new IntervalShare(range.start(), range.end(), 0, 1, EXCLUSION_PRECEDENCE);
+    }
+
+    /** Returns the whole share of intervals that a result of an earlier method version has credited. */
+    public static IntervalShare createSignedCredit(IntervalRange range) {
+        return new IntervalShare(range.start(), range.end(), 1, 1, SIGNED_PRECEDENCE);
+    }
+
+    public boolean keepsSignedCredit() {
+        return precedence == SIGNED_PRECEDENCE;
+    }
+
+    /** Returns whether the weights are those of the device's curtailment periods. */
+    boolean followsPeriods() {
+        return precedence < EXCLUSION_PRECEDENCE;
     }
 
     /** Returns the share of one reading from {@code start} to {@code end}. It is one if none of {@code shares} overlaps the reading. */

@@ -89,7 +89,9 @@ final class PageVerifier {
         if (periods.countWindowIntervals() > positions.countWindowIntervals()) {
             device.flags.add(ResultFlag.EXTENDED_WINDOW);
         }
-        Difference shed = computeShed(baseline, periods.windowStart(), periods.windowEnd(), ditherWh);
+        double handoverWh = (double) device.credit.sumHandoverMilliwattHours() / 1000;
+        Difference adjusted = computeShed(baseline, periods.windowStart(), periods.windowEnd(), ditherWh + handoverWh);
+        var shed = new Difference(adjusted.roundedWh(), adjusted.unroundedWh() + handoverWh, adjusted.intervalCount());
         int ownedCount = countOwnedIntervals(participant);
         addToSums(participant, estimate, shed, ownedCount);
 

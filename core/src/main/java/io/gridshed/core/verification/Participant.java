@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     or the reverse, because a reading does not show when its energy was used; null in method version 1
  * @param intervalShares the event's shares of a device that other events or regions have too. A later element overrides an earlier
  *     one. It is null before method version 4.
+ * @param curtailedSpans in time order, if another event curtails participants during the window; null before method version 4
  */
 public record Participant(
         String deviceId,
@@ -30,14 +31,31 @@ public record Participant(
         List<IntervalRange> excludedIntervals,
         @Nullable String metering,
         @Nullable Integer handoverSeconds,
-        @Nullable List<IntervalShare> intervalShares) {
+        @Nullable List<IntervalShare> intervalShares,
+        @Nullable List<CurtailedSpan> curtailedSpans) {
     public static final String BATTERY_TYPE = "battery";
 
     /** Describes a metered device that no control log knows, such as one from a readings file. */
     public static Participant createUnregistered(
             String deviceId, int deviceIndex, String deviceType, int stratum, boolean isTreated) {
         return new Participant(
-                deviceId, deviceIndex, "", "", deviceType, stratum, isTreated, "", List.of(), "metered", 0, List.of());
+                deviceId,
+                deviceIndex,
+                "",
+                "",
+                deviceType,
+                stratum,
+                isTreated,
+                "",
+                List.of(),
+                "metered",
+                0,
+                List.of(),
+                List.of());
+    }
+
+    public List<CurtailedSpan> resolveCurtailedSpans() {
+        return curtailedSpans == null ? List.of() : curtailedSpans;
     }
 
     public List<IntervalShare> resolveIntervalShares() {

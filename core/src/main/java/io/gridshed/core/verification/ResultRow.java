@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param grossDischargeWh energy exported during the credited intervals
  * @param missingIntervalCount intervals of the window that lack a usable reading or a baseline
  * @param selectedDays the baseline days, as days before the event day
- * @param adjustment the same-day adjustment as an exact fraction, such as {@code multiply 6/5} or {@code add 1405/3}, or empty
+ * @param adjustment the same-day adjustment as an exact fraction, such as {@code multiply 6/5} or {@code add 1405/3}; the Wh that
+ *     handovers add to the shed, such as {@code handover 2150/1000}; or empty
  * @param readingCount the number of readings that the row depends on
  * @param inputHash the SHA-256 of those readings, in hexadecimal
  * @param ramps null in method version 1

@@ -40,6 +40,16 @@ final class StratumModel {
         return new Baseline(profile, multipliers, addends, divisors, /* isFloored= */ false);
     }
 
+    boolean hasBaseline(int position) {
+        return divisors[position] > 0;
+    }
+
+    /** Returns a weighted sum of devices' baselines, from the sum of their weighted profiles and that of their weights. */
+    double sumBaselines(int position, long profileSum, long weightSum) {
+        return ((double) profileSum * multipliers[position] + (double) weightSum * addends[position])
+                / divisors[position];
+    }
+
     boolean hasVariance(int position) {
         return arms.controlCounts()[position] >= 2;
     }

@@ -63,6 +63,9 @@ public final class TreatedSums {
                 }
             }
         }
+        for (int offset = 0; offset < positions.countWindowIntervals(); offset++) {
+            baselineWh[positions.windowStart() + offset] += (double) credit.getHandoverMilliwattHours()[offset] / 1000;
+        }
         credit.getLongRows().forEach(row -> addLongRow(baseline, readings, credit.getShare(row.start()), row));
         if (noMarginIntervalCount > 0) {
             noMarginDeviceCount++;

@@ -25,6 +25,7 @@ import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DesiredState;
 import java.time.Duration;
@@ -226,6 +227,11 @@ final class RegionFixture {
 
     /** Returns the first page of the participants of an event's result. */
     List<Participant> listParticipants(String eventId, BaselineMethod method, int readingIntervalSeconds) {
+        return listParticipants(eventId, method, readingIntervalSeconds, List.of());
+    }
+
+    List<Participant> listParticipants(
+            String eventId, BaselineMethod method, int readingIntervalSeconds, List<ResultRow> previousRows) {
         RegionEvent event = getEvent(eventId);
         EventWindow window = EventWindow.computeWindow(event, readingIntervalSeconds);
         VerificationParameters parameters = new VerificationParameters(
@@ -243,6 +249,6 @@ final class RegionFixture {
                 .filter(other -> !other.getEventId().equals(eventId))
                 .toList();
         return new EventParticipants(event, otherEvents, state.getRegistry(), parameters)
-                .listParticipants(0, List.of());
+                .listParticipants(0, previousRows);
     }
 }

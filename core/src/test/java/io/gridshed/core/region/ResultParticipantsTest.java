@@ -15,11 +15,14 @@ import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.RampShed;
+import io.gridshed.core.verification.ResultRow;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -341,6 +344,66 @@ class ResultParticipantsTest {
         design.addStrataBuilder().setDeviceType(DeviceType.WATER_HEATER.name());
         region.applyRound(region.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
                 .setDesign(design));
+    }
+
+    /** The upgrade logs an earlier release's commands as confirmed at once, although this device was offline until minute 8. */
+    @Test
+    void keepsTheSignedCreditOfADisplacedDeviceThatNoOtherWindowHas() {
+        displaceFromMinute3To5();
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2);
+        assertThat(listCreditedMinutes("B")).containsExactly(3, 4);
+        assertRestatementsCredit(0, 1, 2, 5, 6, 7);
+    }
+
+    @Test
+    void keepsTheSignedCreditOfAMovedDevice() {
+        startEvent(createTimedSpec("A", 0, 10));
+        releaseFromSource(region, toMillis(4) + 1);
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4);
+        assertRestatementsCredit(0, 1, 2, 3, 4, 5, 6, 7);
+    }
+
+    /** Restates event A twice, after a version of method 3 that credits minutes 0 to 7. */
+    private void assertRestatementsCredit(Integer... expectedMinutes) {
+        var participant = new Participant(
+                "d0",
+                0,
+                "",
+                "",
+                "thermostat",
+                0,
+                true,
+                "",
+                List.of(new IntervalRange(8, 190)),
+                "metered",
+                0,
+                /* intervalShares= */ null,
+                /* curtailedSpans= */ null);
+        for (int count = 0; count < 2; count++) {
+            var row = new ResultRow(
+                    participant,
+                    BaselineMethod.CONTROL_GROUP,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    List.of(),
+                    "",
+                    Set.of(),
+                    0,
+                    "",
+                    RampShed.NONE);
+            Participant restated = region.listParticipants("A", BaselineMethod.CONTROL_GROUP, 60, List.of(row))
+                    .getFirst();
+            assertThat(IntStream.range(0, 10)
+                            .filter(minute ->
+                                    restated.computeShare(minute, minute + 1).ownWeight() > 0))
+                    .containsExactly(expectedMinutes);
+            participant = restated;
+        }
     }
 
     private List<Integer> listStrata(String eventId) {

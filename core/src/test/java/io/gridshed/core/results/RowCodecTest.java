@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Bytes;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.CurtailedSpan;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
@@ -28,7 +29,8 @@ class RowCodecTest {
                     List.of(new IntervalRange(0, 1), new IntervalRange(5, 9)),
                     "runtime",
                     17,
-                    List.of(new IntervalShare(-2, 3, 40_000, 300_000, 7))),
+                    List.of(new IntervalShare(-2, 3, 40_000, 300_000, 7)),
+                    List.of(new CurtailedSpan(-30, 40, CurtailedSpan.Source.FINISHED))),
             BaselineMethod.PJM_4_OF_5,
             -12,
             400,
@@ -65,7 +67,7 @@ class RowCodecTest {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
                 .isEqualTo(
                         "=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
-                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7");
+                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }

@@ -8,7 +8,6 @@ import io.gridshed.core.results.ResultSummary;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ControlSums;
 import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
 import io.gridshed.region.results.ComputedVersion.Page;
 import io.gridshed.server.results.ResultEncoding;
@@ -89,7 +88,7 @@ final class VersionComputation implements AutoCloseable {
         controlSums = workers.submit(() -> IntStream.range(0, loaders.length)
                         .parallel()
                         .mapToObj(page -> {
-                            List<Participant> devices = participants.listParticipants(page, List.of());
+                            List<Participant> devices = listParticipants(page);
                             loaders[page] = new PageLoader(readings, devices, cacheBudget);
                             return verifier.sumControls(devices, loaders[page]);
                         })
@@ -99,10 +98,12 @@ final class VersionComputation implements AutoCloseable {
                 .forEach(page -> pageTasks.add(workers.submit(() -> computePage(page, loaders[page]))));
     }
 
+    private List<Participant> listParticipants(int pageIndex) {
+        return participants.listParticipants(pageIndex, previous == null ? List.of() : previous.readRows(pageIndex));
+    }
+
     private Page computePage(int pageIndex, PageLoader loader) {
-        List<ResultRow> previousRows = previous == null ? List.of() : previous.readRows(pageIndex);
-        Verifier.VerifiedPage page =
-                verifier.computeRows(participants.listParticipants(pageIndex, previousRows), loader, controlSums);
+        Verifier.VerifiedPage page = verifier.computeRows(listParticipants(pageIndex), loader, controlSums);
         var encodedRows = new byte[page.rows().size()][];
         List<HashCode> leaves = new ArrayList<>(encodedRows.length);
         for (int row = 0; row < encodedRows.length; row++) {

@@ -30,6 +30,12 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         DISPLACING,
         /** An emergency takes the rebounding devices that a lower target of the first event has released. */
         AFTER_AMEND,
+        /** The same with two events of 10 minutes, and the release in the interval before the emergency's first. */
+        AFTER_EARLY_AMEND,
+        /** An emergency of 10 minutes takes devices in the middle of a first event of 10 minutes. */
+        SHORT_DISPLACING,
+        /** Two events of 10 minutes. The first one's restore window lies in the second one's first interval. */
+        AFTER_RESTORE,
         /** The second event starts 30 s after the first has finished. */
         BACK_TO_BACK,
         /** The second event starts 5 minutes after the first has finished, during its rebound. */
@@ -87,12 +93,15 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
             Outcome outcome = outcomes.get(index);
             Stats errors = outcome.computeRelativeErrors();
             System.out.printf(
-                    "%s E%d: bias %+.2f%% +- %.2f, deviation %.2f%%, margin %.2f%%, covered %d, no margin %.1f%%, ramps %+.1f%% (true %+.1f%%)%n",
+                    "%s E%d: bias %+.2f%% +- %.2f, deviation %.2f%%, range %+.2f%% to %+.2f%%, shared devices %d, margin %.2f%%, covered %d, no margin %.1f%%, ramps %+.1f%% (true %+.1f%%)%n",
                     String.join(" ", arguments),
                     index + 1,
                     100 * errors.mean(),
                     100 * errors.sampleStandardDeviation() / Math.sqrt((double) errors.count()),
                     100 * errors.sampleStandardDeviation(),
+                    100 * errors.min(),
+                    100 * errors.max(),
+                    outcome.trials().getFirst().totals().flagCounts().getOrDefault("shared_intervals", 0L),
                     100
                             * outcome.computeShares(
                                             trial -> (double) trial.totals().computeMarginWh())
@@ -185,6 +194,21 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
             case BACK_TO_BACK, AFTER_REST -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 300, 70, 650));
                 loop.submitEvent(prepareEvent(loop, "E2", 300, timeline == Timeline.BACK_TO_BACK ? 740 : 1010, 1370));
+            }
+            case AFTER_EARLY_AMEND -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 500, 70, 670));
+                loop.runUntil(250);
+                loop.amendTarget("E1", 250.0 * deviceCount);
+                loop.submitEvent(prepareEvent(loop, "E2", 300, 520, 1120).setPriority(90));
+            }
+            case SHORT_DISPLACING -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 300, 70, 670));
+                loop.submitEvent(prepareEvent(loop, "E2", 300, 440, 1040).setPriority(90));
+            }
+            case AFTER_RESTORE -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 300, 295, 895));
+                loop.submitEvent(prepareEvent(loop, "E2", 300, 1040, 1640));
+                loop.runUntil(1800);
             }
             case RAMPED -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 120, 70, 1400));

@@ -18,8 +18,7 @@ class EventAccuracyTest {
             mode = EnumSource.Mode.EXCLUDE,
             names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
-        // In the interval that both events commanded, the rebound that the second one suppresses is not credited.
-        int maxErrorPercent = timeline == Timeline.BACK_TO_BACK ? 10 : 5;
+
         for (var outcome : new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2)) {
             for (VerifiedLoop.Comparison trial : outcome.trials()) {
                 ResultTotals totals = trial.totals();
@@ -27,7 +26,7 @@ class EventAccuracyTest {
 
                 assertThat((double) totals.shedWh())
                         .isCloseTo(trial.trueShedWh(), within(3.5 * (double) totals.standardErrorWh()));
-                assertThat((double) totals.shedWh()).isCloseTo(trial.trueShedWh(), withinPercentage(maxErrorPercent));
+                assertThat((double) totals.shedWh()).isCloseTo(trial.trueShedWh(), withinPercentage(5));
                 assertThat(totals.coverage().lacksIntervals()).isFalse();
                 assertThat((double) totals.ramps().rampInShedWh()).isCloseTo(trial.trueRampInWh(), rampTolerance);
                 assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
@@ -49,14 +48,14 @@ class EventAccuracyTest {
         assertThat(study.runTrials(3).getFirst().countCovered()).isEqualTo(3);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "An interval that two events commanded biases the second event's total by about -6%",
-            withExceptions = AssertionError.class)
-    void verifiesTheSecondOfTwoConsecutiveEventsWithinThreePercent() {
-        var study = new EventAccuracyStudy(Timeline.BACK_TO_BACK, LoopFleet.STEADY, 1500, 300);
-
-        assertThat(study.runTrials(2).getLast().computeRelativeErrors().mean()).isCloseTo(0, within(0.03));
+    /** Shares by time alone leave the second event 6% low. */
+    @ParameterizedTest
+    @EnumSource(names = {"BACK_TO_BACK", "AFTER_EARLY_AMEND"})
+    void verifiesTwoEventsThatShareDevicesWithinTwoPercent(Timeline timeline) {
+        assertThat(new EventAccuracyStudy(timeline, LoopFleet.STEADY, 3000, 300).runTrials(2))
+                .hasSize(2)
+                .allSatisfy(outcome ->
+                        assertThat(outcome.computeRelativeErrors().mean()).isCloseTo(0, within(0.02)));
     }
 
     @Test

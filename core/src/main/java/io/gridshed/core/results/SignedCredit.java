@@ -1,0 +1,39 @@
+package io.gridshed.core.results;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.IntervalShare;
+import io.gridshed.core.verification.Participant;
+import java.util.List;
+
+/**
+ * Keeps a restatement from dropping credit that an earlier method version signed. Those releases logged no confirmations, and read
+ * from an offline device's readings which event it obeyed. The signed row is the only record of that decision.
+ */
+final class SignedCredit {
+    private SignedCredit() {}
+
+    /**
+     * Returns the intervals of the window that {@code previous} credits by an earlier method version, that the log excludes, and that no
+     * other event's window has.
+     */
+    static List<IntervalRange> listKeptIntervals(
+            Participant previous, List<IntervalRange> excluded, List<IntervalShare> shares, int windowCount) {
+        RangeSet<Integer> kept = TreeRangeSet.create();
+        if (previous.intervalShares() == null) {
+            kept.add(Range.closedOpen(0, windowCount));
+            kept.removeAll(IntervalRange.toRangeSet(previous.excludedIntervals()));
+        }
+        previous.resolveIntervalShares().stream()
+                .filter(IntervalShare::keepsSignedCredit)
+                .forEach(share -> kept.add(Range.closedOpen(share.start(), share.end())));
+        kept.removeAll(IntervalRange.toRangeSet(excluded).complement());
+        shares.stream()
+                .filter(share ->
+                        DeviceTimeline.isSettled(share.precedence()) && share.ownWeight() < share.totalWeight())
+                .forEach(share -> kept.remove(Range.closedOpen(share.start(), share.end())));
+        return IntervalRange.fromRangeSet(kept);
+    }
+}
