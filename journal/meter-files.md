@@ -20,7 +20,7 @@ The region compares each batch with its store before it appends, and reports row
 
 Splitting at the center alone was the first design. A device that had uploaded 100, 150 and 200 Wh would then conflict with the utility's
 equal 450 Wh, and filling one gap with a third would change the sum. The region therefore compares whole rows, and gives missing intervals the remainder.
-Rows over an hour are refused, since an even split moves an event's shed out of its window.
+Rows over an hour are refused, since an even split moves an event's shed out of its window. Rows [now stay whole](long-rows.md).
 
 ## The repeated hour
 

@@ -81,3 +81,12 @@ A destination can no longer curtail a device in the interval of its move, so che
 | A restored source pays it again, with or without a cancel after the backup | `RebuiltOwnershipTest`, the restores of `MovedPaymentsTest`, and the simulation's check of one owner per interval. None runs on real processes. |
 | One of the regions takes a row that spans the move; a correction with `--owner-region` follows a new meter range | `fault-tests/moved_payments.py`: the row is reported, and the correction counts without the option |
 | The cases of `ReadingForwardingTest` and `ResultParticipantsTest` on ceded intervals, markers and handovers; seed 1207043 | The new cases of both classes, and `MovedPaymentsTest` |
+
+A review by someone who had not written `fault-tests/moved_payments.py` found it less strict in four ways, and added each:
+
+| It lacked | It now |
+|---|---|
+| Devices that the source's running event had released before the move | Opts out half of the curtailed group first |
+| A check that the destination curtailed each group, so a group could pass without a case | Requires that |
+| A long row over a partly stored time, for a device that moved while offline | Requires that the source credits exactly the row's energy, and audits the export |
+| A check that the first meter range refuses the correction | Requires that of both owners |

@@ -21,7 +21,7 @@ else is derived from each device's commanded periods. On real processes these ca
 | The event that began last, or the one with more seconds | One round displaces all devices at the same instant, so every fixed rule moves all of them the same way |
 | Split the reading by seconds | One reading would count in two results |
 | Impute the loser's part from its other devices | Credits the interval twice, and a proof would not add up |
-| Draw the owner by a hash, in proportion to the seconds | Chosen. The same expectation as a split, and the home's sum over both events is unchanged |
+| Draw the owner by a hash, in proportion to the seconds | Chosen, and [later replaced](interval-shares.md). The same expectation as a split, and the home's sum over both events is unchanged |
 
 With steady loads, displacement now gives -0.1% and -0.2%. We expected the same everywhere, and were wrong. Seconds are a fair key only if both
 events shed at the same rate within the interval. These are the biases of the first and second event, for second events of 10 to 12 minutes on

@@ -7,7 +7,6 @@
 **Fix.** They carry a marker in place of the sequence number, which needed no new format of chunks or segments. The store returns the flag `split`, and a row whose window starts or ends with such a
 reading is flagged `split_readings`. We rejected crediting the whole row to the window, which would count its rebound, and overlap other events.
 
-**What remains.** The shed is still lost, because one number cannot show when the energy was used; a correction with finer rows restores it. The flag also appears if the row ends exactly with the window.
-Rows that 0.2.0 imported have no marker. `SplitRowTest` is expected to fail.
+The shed was still lost, so rows [now stay whole](../long-rows.md).
 
-**Tests.** `ReadingsCommandTest.flagsTheReadingsOfASplitRow` and `ResultMethodTest.flagsAndAuditsARowWhoseWindowEndsInASplitReading`.
+**Test.** `ResultMethodTest.flagsAndAuditsARowWhoseWindowEndsInASplitReading`.
