@@ -10,7 +10,6 @@ import math
 import os
 import random
 import signal
-import subprocess
 import sys
 import time
 from collections import Counter
@@ -18,7 +17,15 @@ from datetime import datetime
 
 from harness import READING_INTERVAL_S, Cluster, report_check, require_condition, run_test, wait_until
 from mqtt_fleet import POWER_W
-from payments import check_credits, connect_devices, format_time, request_results, send_readings, wait_for_empty_outboxes
+from payments import (
+    check_audits,
+    check_credits,
+    connect_devices,
+    format_time,
+    request_results,
+    send_readings,
+    wait_for_empty_outboxes,
+)
 
 DEVICES_PER_REGION = 60
 STATUS_PROBABILITY = 0.6
@@ -226,23 +233,6 @@ def check_statement(cluster, versions):
         if stated_wh[home_id] != expected_wh[home_id]
     ]
     report_check(cluster, "the statement adds up to the newest rows", len(expected_wh), violations)
-
-
-def check_audits(cluster, event_ids):
-    violations = []
-    for event_id in event_ids:
-        newest_hash = cluster.send_request("GET", f"/v1/events/{event_id}/results")["versions"][-1]["event"]["hash"]
-        directory = cluster.work_directory / f"export-{event_id}"
-        cluster.run_cli("results", "export", event_id, "--output", directory)
-        public_key = cluster.data_directory / "secrets/results-public.pem"
-        audit = subprocess.run(
-            [cluster.launcher, "results", "audit", directory, "--public-key", public_key, "--newest-hash", newest_hash],
-            capture_output=True,
-            text=True,
-        )
-        if audit.returncode:
-            violations.append(f"event_id={event_id}: {audit.stdout}{audit.stderr}")
-    report_check(cluster, "exports pass the audit", len(event_ids), violations)
 
 
 def test_random_history(cluster):

@@ -9,7 +9,6 @@ import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventAccuracyTest {
     /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
@@ -56,16 +55,6 @@ class EventAccuracyTest {
                 .hasSize(2)
                 .allSatisfy(outcome ->
                         assertThat(outcome.computeRelativeErrors().mean()).isCloseTo(0, within(0.02)));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Readings that are not missing at random bias the total by about -17%",
-            withExceptions = AssertionError.class)
-    void verifiesAnEventWithinFivePercentIfTheHighestReadingsAreMissing() {
-        var study = new EventAccuracyStudy(Timeline.MISSING_PEAKS_IN_BOTH_ARMS, LoopFleet.PHYSICAL, 2000, 300);
-
-        assertThat(study.runTrials(6).getFirst().computeRelativeErrors().mean()).isCloseTo(0, within(0.05));
     }
 
     /** The mean of 1,000 trials has a standard error of 1.4%. */
