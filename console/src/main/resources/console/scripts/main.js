@@ -12,6 +12,7 @@ import { createEventPage } from "./pages/event.js";
 import { createEventsPage } from "./pages/events.js";
 import { createExemptionsPage } from "./pages/exemptions.js";
 import { createFaultyMetersPage } from "./pages/faulty-meters.js";
+import { createForecastPage } from "./pages/forecast.js";
 import { createHomePage } from "./pages/home.js";
 import { createNewEventPage } from "./pages/new-event.js";
 import { createOverviewPage } from "./pages/overview.js";
@@ -33,6 +34,7 @@ const PAGE_FACTORIES = {
   overview: createOverviewPage,
   events: createEventsPage,
   event: createEventPage,
+  forecast: createForecastPage,
   devices: createDevicesPage,
   device: createDevicePage,
   home: createHomePage,

@@ -20,6 +20,8 @@ import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.event.FeederCommand;
 import io.gridshed.cli.fleet.FleetCommand;
+import io.gridshed.cli.forecast.ForecastCommand;
+import io.gridshed.cli.forecast.WeatherCommand;
 import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.operator.DownloadCommand;
@@ -73,6 +75,8 @@ public final class Main {
             CreateAotCacheCommand.class,
             FleetCommand.class,
             EventCommand.class,
+            ForecastCommand.class,
+            WeatherCommand.class,
             DeviceCommand.class,
             HomeCommand.class,
             ExemptionCommand.class,

@@ -24,11 +24,12 @@ const SUCCESS_NOTICE_MILLIS = 15_000;
 /** @type {Map<string, Permission>} the other pages need only what every role with a console has */
 const PAGE_PERMISSIONS = new Map([
   ["new-event", "preview_events"],
+  ["forecast", "preview_events"],
   ["exemptions", "read_exemptions"],
   ["proof", "read_readings"],
   ["audit", "read_audit_log"],
 ]);
-const CENTER_PAGE_NAMES = ["new-event", "results", "result", "proof", "faulty-meters"];
+const CENTER_PAGE_NAMES = ["new-event", "forecast", "results", "result", "proof", "faulty-meters"];
 
 export class Context {
   /** @type {{ tone: Tone, text: string, expiryMillis: number, updater?: Refreshable } | undefined} */

@@ -15,6 +15,7 @@ const TONES_BY_SEVERITY = ["critical", "warning", "good", "neutral"];
 const SECTIONS = [
   { label: "Overview", pageNames: ["overview"] },
   { label: "Events", pageNames: ["events", "event", "new-event"] },
+  { label: "Forecast", pageNames: ["forecast"] },
   { label: "Devices", pageNames: ["devices", "device", "home", "faulty-meters"] },
   { label: "Exemptions", pageNames: ["exemptions"] },
   { label: "Results", pageNames: ["results", "result", "proof"] },

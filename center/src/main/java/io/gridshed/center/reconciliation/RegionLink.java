@@ -2,6 +2,7 @@ package io.gridshed.center.reconciliation;
 
 import com.google.common.collect.ImmutableList;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventScope;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class RegionLink {
     /** After this delay a call also goes to the next node. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
+
+    private static final Duration FORECAST_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration FORECAST_HEDGE_DELAY = Duration.ofSeconds(5);
 
     private static final Duration DEVICE_STATUS_HEDGE_DELAY = Duration.ofMillis(50);
 
@@ -136,6 +140,13 @@ public final class RegionLink {
         return EventPriorities.isEmergency(spec) && !EventPriorities.isPreview(spec) && !isCutOff
                 ? fetchEmergencyQuote(spec)
                 : requestQuote(spec);
+    }
+
+    public CompletableFuture<CapacityForecast> fetchForecast(EventSpec spec) {
+        return callRegion(
+                isCutOff ? CUT_OFF_CALL_TIMEOUT : FORECAST_TIMEOUT,
+                FORECAST_HEDGE_DELAY,
+                stub -> stub.forecastCapacity(spec));
     }
 
     /** Fetches an event's status with the rounds that follow {@code afterRound}. */

@@ -51,6 +51,7 @@ public final class CenterRoutes {
         return Stream.of(
                         createEventRoutes(services.events()),
                         ImportRoutes.createRoutes(services),
+                        ForecastRoutes.createRoutes(services),
                         createDeviceRoutes(services.devices()),
                         createLimitRoutes(services.exemptions(), services.programs()),
                         RegistryRoutes.createRoutes(services.registry()),

@@ -20,6 +20,7 @@ public record CenterServices(
         ExemptionImporter exemptionImporter,
         RegistryReader registry,
         ProgramService programs,
+        ForecastService forecasts,
         FeederService feeders,
         MappingService mappings,
         TokenService tokens,
@@ -36,6 +37,7 @@ public record CenterServices(
                 new ExemptionImporter(context, settings, replica, links),
                 new CenterRegistryReader(replica, links),
                 new ProgramService(settings, replica),
+                new ForecastService(context::config, settings, replica, links),
                 new FeederService(settings, replica),
                 new MappingService(replica),
                 new TokenService(

@@ -39,8 +39,10 @@ import io.gridshed.core.dispatch.DispatchSettings;
 import io.gridshed.core.dispatch.RegionShares;
 import io.gridshed.core.dispatch.SupplyCurve;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.plan.PlanSolver;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.EventStep;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.server.registry.PlanViews;
@@ -252,6 +254,10 @@ public final class EventQuoter {
                 : Iterables.find(steps, step -> step.targetMw() > 0).start();
     }
 
+    EventSpec createPreviewSpec(EventRequest request) {
+        return EventTable.createSpec(createDraft(request, "preview"), /* region= */ "", Share.getDefaultInstance());
+    }
+
     EventPreview previewEvent(EventRequest request) {
         EventRecord draft = createDraft(request, "preview");
         ScopeResolution scope = resolveScope(draft);
@@ -371,6 +377,20 @@ public final class EventQuoter {
         }
         if (plans.stream().anyMatch(plan -> plan.getUnmeasuredFraction() > MAX_UNMEASURED_FRACTION)) {
             caveats.add("No earlier event has measured part of this forecast, so the capacity may be off by half.");
+        }
+        double variance = plans.stream()
+                .mapToDouble(plan -> Math.pow(plan.getStandardErrorWatts(), 2))
+                .sum();
+        double marginFraction = 1.96
+                * Math.sqrt(variance)
+                / Math.max(
+                        1,
+                        plans.stream()
+                                .mapToDouble(EventPlan::getSustainedCapacityWatts)
+                                .sum());
+        if (marginFraction > 1 - PlanSolver.SUSTAINABLE_FRACTION) {
+            caveats.add("With so few devices, sampling error can take the shed up to %d%% from this capacity."
+                    .formatted(Math.round(100 * marginFraction)));
         }
         return Strings.emptyToNull(String.join(" ", caveats));
     }

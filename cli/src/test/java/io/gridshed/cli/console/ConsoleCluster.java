@@ -61,10 +61,14 @@ final class ConsoleCluster implements Closeable {
     Fleet fleet;
 
     ConsoleCluster(Path dataDirectory) throws IOException {
+        this(dataDirectory, "console.yaml");
+    }
+
+    ConsoleCluster(Path dataDirectory, String scenarioResource) throws IOException {
         this.dataDirectory = dataDirectory;
         directory = ClusterDirectory.locateCluster(dataDirectory);
         ObjectNode document = Mappers.YAML.readValue(
-                Resources.toByteArray(ConsoleCluster.class.getResource("console.yaml")), ObjectNode.class);
+                Resources.toByteArray(ConsoleCluster.class.getResource(scenarioResource)), ObjectNode.class);
         scenario = ScenarioFiles.resolveScenario(document, ScenarioFiles.Overrides.NONE)
                 .scenario();
         population = new Population(scenario.getFleetDefinition());

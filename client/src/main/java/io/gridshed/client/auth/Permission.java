@@ -14,7 +14,10 @@ public enum Permission {
     READ_TELEMETRY,
     /** Events, programs and the totals of results. */
     READ_EVENTS,
+    /** Previews and forecasts. */
     PREVIEW_EVENTS,
+    /** Import temperatures. */
+    WRITE_WEATHER,
     /** Create, amend and cancel events. */
     DISPATCH_EVENTS,
     /** The enrollment, state and commands of devices and homes. */

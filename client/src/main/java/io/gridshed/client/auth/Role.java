@@ -11,6 +11,7 @@ public enum Role {
     OPENADR_READER(Permission.READ_OPENADR),
     OPENADR(Permission.READ_OPENADR, Permission.WRITE_OPENADR),
     TELEMETRY(Permission.READ_TELEMETRY),
+    FORECASTER(Permission.PREVIEW_EVENTS, Permission.WRITE_WEATHER),
     VIEWER(
             Permission.READ_TELEMETRY,
             Permission.READ_MONITORING,
@@ -24,6 +25,7 @@ public enum Role {
             Permission.READ_MONITORING,
             Permission.READ_EVENTS,
             Permission.PREVIEW_EVENTS,
+            Permission.WRITE_WEATHER,
             Permission.DISPATCH_EVENTS,
             Permission.READ_DEVICES,
             Permission.READ_EXEMPTIONS,

@@ -45,6 +45,9 @@ meanings:
   reason: {names: [condition, equipment, medical condition, medical equipment]}
   until:
     names: [end, end date, expires, expires at, expires on, expiry, expiry date, expiration, expiration date, valid until, valid to]
+  time: {names: [timestamp, date time, valid time, interval start]}
+  temperature_c: {names: [temp c, temperature celsius]}
+  temperature_f: {names: [temp f, temperature fahrenheit]}
   interval_start: {}
   interval_seconds: {}
   energy_wh: {names: [wh]}

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
+import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.EventPriorities;
@@ -53,6 +54,8 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     private final int readingIntervalSeconds;
     private final ScanLimit previews = new ScanLimit("previews", 1, 8);
     /** A read of a small event mostly waits for the other nodes. */
+    private final ScanLimit forecasts = new ScanLimit("forecasts", 1, 4);
+
     private final ScanLimit eventReads = new ScanLimit("event reads", 4, 256);
 
     private final SharedReads<GetEventStatusRequest, RegionEventStatus> eventStatuses =
@@ -91,14 +94,26 @@ public final class RegionControlRpcService extends RegionControlServiceGrpc.Regi
     @Override
     public void quoteEvent(EventSpec spec, StreamObserver<CapacityQuote> observer) {
         sendResponse(observer, () -> {
-            awaitCurrentState();
-            if (!state.isDispatchEnabled()) {
-                throw createError(Status.FAILED_PRECONDITION, "The cell has no epoch, or is being rebuilt");
-            }
+            awaitQuotableState();
             return EventPriorities.isPreview(spec)
                     ? previews.runScan(() -> quoter.quoteCapacity(spec))
                     : quoter.quoteCapacity(spec);
         });
+    }
+
+    @Override
+    public void forecastCapacity(EventSpec spec, StreamObserver<CapacityForecast> observer) {
+        sendResponse(observer, () -> {
+            awaitQuotableState();
+            return forecasts.runScan(() -> quoter.forecastCapacity(spec));
+        });
+    }
+
+    private void awaitQuotableState() {
+        awaitCurrentState();
+        if (!state.isDispatchEnabled()) {
+            throw createError(Status.FAILED_PRECONDITION, "The cell has no epoch, or is being rebuilt");
+        }
     }
 
     @Override

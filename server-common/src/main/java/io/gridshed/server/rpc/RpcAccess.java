@@ -26,6 +26,7 @@ final class RpcAccess {
                     .put("RegionControlService/ListLocalActions", Caller.CENTER)
                     .put("RegionControlService/ListOwnershipLists", Caller.CENTER)
                     .put("RegionControlService/QuoteEvent", Caller.CENTER)
+                    .put("RegionControlService/ForecastCapacity", Caller.CENTER)
                     .put("RegionReadingsService/CheckReadings", Caller.CENTER)
                     .put("RegionReadingsService/StoreReadings", Caller.CENTER)
                     .putAll("RegionResultsService/ComputeView", Caller.CENTER, Caller.SAME_SITE)
