@@ -59,6 +59,8 @@ class ReleasedHistoryTest {
         for (Path snapshot : snapshots) {
             Replica replica = createReplica(history);
             replica.stateMachine().restoreSnapshot(snapshot);
+            // A conversion on trial must not affect the replay that follows it.
+            var _ = replica.stateMachine().prepareCheckpoint();
             List<Message> actual = replayEntries(
                     replica, entries, Long.parseLong(snapshot.getFileName().toString()));
             assertThat(actual.stream().filter(part -> !expected.contains(part)))

@@ -3,10 +3,8 @@ package io.gridshed.migration.v4.center;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.gridshed.migration.v4.proto.CenterLogV4.AuditRecord;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,26 +24,9 @@ public final class AuditLogV4 {
 
     private final RecordListV4<AuditRecord> records;
     private final Set<ActionKey> regionalActions = new HashSet<>();
-    private boolean hasRestore;
 
-    AuditLogV4(PageStoreV4 store) {
-        records = new RecordListV4<>(store, AuditRecord.parser());
-    }
-
-    /** Returns 0 if the log is empty. */
-    public long getLastSequence() {
-        return records.isEmpty() ? 0 : records.getLast().getSequence();
-    }
-
-    /** Returns the number of records whose sequence is at most {@code sequence}. */
-    public int countRecordsUpTo(long sequence) {
-        int index = Collections.binarySearch(Lists.transform(records, AuditRecord::getSequence), sequence);
-        return index >= 0 ? index + 1 : -index - 1;
-    }
-
-    /** Returns up to {@code maxCount} records from {@code startIndex} on, oldest first. */
-    public List<AuditRecord> listRecords(int startIndex, int maxCount) {
-        return List.copyOf(records.subList(startIndex, (int) Math.min((long) startIndex + maxCount, records.size())));
+    AuditLogV4() {
+        records = new RecordListV4<>(AuditRecord.parser());
     }
 
     /**
@@ -73,10 +54,6 @@ public final class AuditLogV4 {
         return regionalActions.contains(ActionKey.fromRecord(action));
     }
 
-    boolean containsRestore() {
-        return hasRestore;
-    }
-
     /** See {@link RecordListV4#createSnapshot}. */
     List<AuditRecord> createSnapshot() {
         return records.createSnapshot();
@@ -89,7 +66,6 @@ public final class AuditLogV4 {
         String previousHash = records.isEmpty() ? "" : records.getLast().getHash();
         records.appendRecord(
                 record.setHash(computeHash(previousHash, record.build())).build());
-        hasRestore |= record.getAction().equals(CenterStateV4.RESTORE_ACTION);
         if (!record.getSite().equals(CenterStateV4.CENTER_SITE)) {
             regionalActions.add(ActionKey.fromRecord(record));
         }

@@ -3,9 +3,6 @@ package io.gridshed.migration.v4.center;
 import io.gridshed.migration.v4.proto.CenterLogV4.CellIdentity;
 import io.gridshed.migration.v4.proto.CenterLogV4.CellRecord;
 import io.gridshed.migration.v4.proto.CenterLogV4.Rollback;
-import io.gridshed.migration.v4.proto.RegionModelV4.Fence;
-import io.gridshed.migration.v4.proto.RegionModelV4.RegistryChange;
-import io.gridshed.migration.v4.proto.RegionModelV4.SetEpoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,30 +18,6 @@ public final class CellTableV4 {
     /** Returns the region's cell. Its {@code cell_id} is empty until it has been registered. */
     public CellRecord getCell(String region) {
         return cells.getOrDefault(region, CellRecord.getDefaultInstance());
-    }
-
-    /** Returns the fence for a message to the region. Read it together with the message's content, under one lock. */
-    public Fence getFence(String region) {
-        return createFence(getCell(region));
-    }
-
-    /** Returns the change that gives {@code cell} its epoch. */
-    public static RegistryChange createEpochChange(CellRecord cell) {
-        return RegistryChange.newBuilder()
-                .setCenterSequence(OutboxV4.SET_EPOCH_SEQUENCE)
-                .setFence(createFence(cell))
-                .setSetEpoch(SetEpoch.newBuilder()
-                        .setCellId(cell.getCellId())
-                        .setEpoch(cell.getInitialEpoch())
-                        .setIsRebuild(cell.getIsRebuild()))
-                .build();
-    }
-
-    private static Fence createFence(CellRecord cell) {
-        return Fence.newBuilder()
-                .setCellId(cell.getCellId())
-                .setEpoch(Math.max(cell.getInitialEpoch(), cell.getRestoreEpoch()))
-                .build();
     }
 
     Set<String> getRegions() {

@@ -41,7 +41,6 @@ public final class CenterStateV4 {
     public static final StoredFormatV4 FORMAT = new StoredFormatV4("center entry or snapshot", 1, 4);
     public static final String CENTER_SITE = "center";
 
-    static final String RESTORE_ACTION = "restore_backup";
     private static final byte[] NO_RESULT = {};
 
     private final ResultVersionChainsV4 resultVersions;
@@ -69,15 +68,10 @@ public final class CenterStateV4 {
     private final EnrollmentV4 enrollment;
 
     public CenterStateV4(ResultVersionChainsV4 resultVersions) {
-        this(resultVersions, PageStoreV4.IN_MEMORY);
-    }
-
-    /** @param store receives the decisions, audit records and restrictions */
-    public CenterStateV4(ResultVersionChainsV4 resultVersions, PageStoreV4 store) {
         this.resultVersions = resultVersions;
-        decisions = new RecordMapV4<>(store, Decision.parser(), Decision::getRequestId);
-        auditLog = new AuditLogV4(store);
-        coverage = new RestrictionCoverageV4(directory, store);
+        decisions = new RecordMapV4<>(Decision.parser(), Decision::getRequestId);
+        auditLog = new AuditLogV4();
+        coverage = new RestrictionCoverageV4(directory);
         messages = new RegistryMessagesV4(directory, coverage);
         restrictions = new RestrictionTableV4(directory, cells, outbox, events, coverage, () -> entryVersion);
         enrollment = new EnrollmentV4(directory, cells, outbox, coverage, () -> entryVersion);
@@ -117,10 +111,6 @@ public final class CenterStateV4 {
 
     public Optional<Decision> findDecision(String requestId) {
         return decisions.findRecord(requestId);
-    }
-
-    public RegistryMessagesV4 getMessages() {
-        return messages;
     }
 
     /** Returns a lower bound of the present time, for a clock that may be ahead. */
@@ -216,22 +206,6 @@ public final class CenterStateV4 {
             case AUDIT_RECORD -> auditLog.restoreRecord(record.getAuditRecord());
             case RESULT_VERSIONS -> resultVersions.restoreSnapshot(record.getResultVersions());
             case CONTENT_NOT_SET -> throw new IllegalStateException("The snapshot record has no known content");
-        }
-    }
-
-    /** Returns whether this state has ever been restored from a backup. */
-    public boolean wasRestored() {
-        return auditLog.containsRestore();
-    }
-
-    /** Returns false while the decision on {@code requestId} waits in the outbox of every region. */
-    public boolean isDecisionCopied(String requestId) {
-        return !outbox.findPendingRegions(requestId).containsAll(cells.getRegions());
-    }
-
-    void recoverDecision(Decision decision) {
-        if (findDecision(decision.getRequestId()).isEmpty()) {
-            decisions.putRecord(decision);
         }
     }
 

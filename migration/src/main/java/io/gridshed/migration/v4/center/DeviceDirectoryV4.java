@@ -7,18 +7,15 @@ import io.gridshed.migration.v4.device.DeviceIdTableV4;
 import io.gridshed.migration.v4.device.DeviceRegistryV4;
 import io.gridshed.migration.v4.device.DeviceTableV4;
 import io.gridshed.migration.v4.device.DeviceTableViewV4;
-import io.gridshed.migration.v4.device.HomeSizesV4;
 import io.gridshed.migration.v4.device.IntColumnV4;
 import io.gridshed.migration.v4.proto.CenterLogV4.DeviceGroup;
 import io.gridshed.migration.v4.proto.CenterLogV4.DeviceOwnership;
 import io.gridshed.migration.v4.proto.CenterLogV4.SnapshotRecord;
 import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
-import io.gridshed.migration.v4.proto.RegionModelV4.EventScope;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.SnapshotPart;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -97,16 +94,6 @@ public final class DeviceDirectoryV4 {
         return table.findHomeDevices(homeIds);
     }
 
-    /** Returns {@code homeIds}, followed by their other enrolled spellings. Call it without the state's lock. */
-    public List<String> listHomeSpellings(List<String> homeIds) {
-        return table.listHomeSpellings(homeIds);
-    }
-
-    /** Returns {@code deviceIds}, followed by their other enrolled spellings. Call it without the state's lock. */
-    public List<String> listDeviceSpellings(List<String> deviceIds) {
-        return table.listDeviceSpellings(deviceIds);
-    }
-
     /** Returns the indexes of those of {@code deviceIds} that are in the directory. */
     public RoaringBitmap findDevices(Collection<String> deviceIds) {
         return RoaringBitmap.bitmapOf(deviceIds.stream()
@@ -149,30 +136,6 @@ public final class DeviceDirectoryV4 {
                         .toList());
     }
 
-    /** Visits each of the region's devices in {@code scope}. */
-    public HomeSizesV4 measureHomeSizes(String region, EventScope scope) {
-        RoaringBitmap devices = findScopeDevices(region, scope);
-        if (scope.getDeviceTypesCount() > 0) {
-            devices = BitmapsV4.filterBitmap(
-                    devices,
-                    index -> scope.getDeviceTypesList().contains(table.getValue(DeviceFieldV4.DEVICE_TYPE, index)));
-        }
-        return new HomeSizesV4(table, devices);
-    }
-
-    private RoaringBitmap findScopeDevices(String region, EventScope scope) {
-        int locationIndex = locations.indexOf(createOwnedLocation(region));
-        return Stream.of(
-                        Map.entry(DeviceFieldV4.SUBSTATION, scope.getSubstationsList()),
-                        Map.entry(DeviceFieldV4.FEEDER, scope.getFeedersList()))
-                .filter(labels -> !labels.getValue().isEmpty())
-                .map(labels -> table.findDevicesByName(labels.getKey(), labels.getValue()))
-                .reduce((first, second) -> RoaringBitmap.and(first, second))
-                .map(labelled ->
-                        BitmapsV4.filterBitmap(labelled, index -> locationIndexes.getValue(index) == locationIndex))
-                .orElseGet(() -> findOwnedDevices(region));
-    }
-
     public String getRegion(int index) {
         return getLocation(index).region();
     }
@@ -198,10 +161,6 @@ public final class DeviceDirectoryV4 {
     RoaringBitmap findOwnedDevices(String region) {
         int locationIndex = locations.indexOf(createOwnedLocation(region));
         return table.findOwnedDevices(index -> locationIndexes.getValue(index) == locationIndex);
-    }
-
-    Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> devices) {
-        return table.prefetchRecords(devices);
     }
 
     /** Adds a device that is not in the directory, and returns its index. */

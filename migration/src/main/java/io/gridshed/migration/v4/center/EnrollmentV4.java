@@ -91,7 +91,7 @@ final class EnrollmentV4 {
         Iterable<DeviceRecord> devices = Iterables.concat(
                 batch.getDevicesList(),
                 Iterables.concat(Lists.transform(batch.getPackedDevicesList(), PackedRecordsV4::decodeRecords)));
-        for (DeviceRecord device : directory.prefetchRecords(devices)) {
+        for (DeviceRecord device : devices) {
             int index = directory.findDeviceIndex(device.getDeviceId());
             if (index == DeviceIdTableV4.NOT_FOUND) {
                 enrolled.add(addDevice(
@@ -379,29 +379,6 @@ final class EnrollmentV4 {
         sendRedirects(region, requestId, getDepartedDevices(region));
     }
 
-    /** Records that {@code region} knows the devices without owning them, and tells it their present regions and keys. */
-    void recoverDepartures(String region, List<String> deviceIds) {
-        getDepartedDevices(region).or(directory.findDevices(deviceIds));
-        sendAllRedirects(region, "");
-    }
-
-    /** Completes the rotations that only a former region has received, because a cell never accepts an older key again. */
-    void recoverKeyGenerations(Map<String, Integer> generationsByDeviceId) {
-        Map<String, RoaringBitmap> rotatedByOwner = new TreeMap<>();
-        generationsByDeviceId.forEach((deviceId, generation) -> {
-            int index = directory.findDeviceIndex(deviceId);
-            if (Integer.compareUnsigned(generation, directory.getKeyGeneration(index)) > 0) {
-                directory.incrementKeyGeneration(index, generation);
-                if (directory.getOwnership(index) == DeviceOwnership.DEVICE_OWNERSHIP_OWNED) {
-                    rotatedByOwner
-                            .computeIfAbsent(directory.getRegion(index), _ -> new RoaringBitmap())
-                            .add(index);
-                }
-            }
-        });
-        rotatedByOwner.forEach((region, devices) -> sendEnrollment(region, "", devices));
-    }
-
     /** A former region still authenticates a device and takes its readings. Returns the regions that get an item. */
     private Set<String> updateFormerRegions(String requestId, RoaringBitmap devices) {
         Set<String> regions = new TreeSet<>();
@@ -439,44 +416,6 @@ final class EnrollmentV4 {
     private void sendRedirects(String region, String requestId, RoaringBitmap devices) {
         for (ByteString chunk : encodeChunks(devices)) {
             outbox.addItem(region, requestId, OutboxItem.newBuilder().setRedirectedDevices(chunk));
-        }
-    }
-
-    /** Records that {@code region} holds {@code device}, which a cell has reported. Returns its directory index. */
-    int recoverDevice(DeviceRecord device, String region) {
-        int index = directory.findDeviceIndex(device.getDeviceId());
-        if (index == DeviceIdTableV4.NOT_FOUND) {
-            return addDevice(device, region);
-        }
-        DeviceRecord earlier = directory.getRecord(index);
-        if (!earlier.equals(device)) {
-            directory.updateAttributes(index, device);
-            preserveEarlierRecords(Map.of(index, earlier));
-        }
-        directory.setOwner(index, region);
-        removedDevices.remove(device.getDeviceId());
-        return index;
-    }
-
-    /** Takes the second step for devices that {@code source} has released. An empty destination is a removal. */
-    void recoverRelease(String source, String destination, List<TransferRecord> records) {
-        List<TransferRecord> reduced = new ArrayList<>();
-        for (TransferRecord record : records) {
-            int index = recoverDevice(record.getDevice(), source);
-            getDepartedDevices(source).add(index);
-            reduced.add(record.toBuilder()
-                    .setSourceRegion(source.equals(destination) ? "" : source)
-                    .clearRestrictions()
-                    .setDevice(DeviceRecord.newBuilder()
-                            .setDeviceId(record.getDevice().getDeviceId()))
-                    .build());
-            if (destination.isEmpty()) {
-                directory.setOwnership(index, DeviceOwnership.DEVICE_OWNERSHIP_REMOVED, "");
-                putRemovedDevice(reduced.getLast());
-            }
-        }
-        if (!destination.isEmpty()) {
-            Lists.partition(reduced, OutboxV4.MAX_DEVICE_COUNT).forEach(chunk -> sendAdoption(destination, "", chunk));
         }
     }
 

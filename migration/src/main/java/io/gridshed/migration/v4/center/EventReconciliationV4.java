@@ -2,10 +2,7 @@ package io.gridshed.migration.v4.center;
 
 import io.gridshed.migration.v4.proto.CenterLogV4.EventRecord;
 import io.gridshed.migration.v4.proto.CenterLogV4.Share;
-import io.gridshed.migration.v4.proto.RegionModelV4.EventSpec;
 import io.gridshed.migration.v4.proto.RegionModelV4.PastEvent;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,42 +12,6 @@ public final class EventReconciliationV4 {
     private static final int MAX_PAST_EVENT_COUNT = 2000;
 
     private EventReconciliationV4() {}
-
-    /** Returns the event states that regions have yet to confirm, each with the fence of its region. */
-    public static List<EventTableV4.Delivery> listDeliveries(CenterStateV4 state) {
-        return state.getEvents().listDeliveries().stream()
-                .map(delivery -> new EventTableV4.Delivery(
-                        delivery.region(),
-                        delivery.spec().toBuilder()
-                                .setFence(state.getCells().getFence(delivery.region()))
-                                .build()))
-                .toList();
-    }
-
-    /**
-     * Returns the confirmed states that a cell contradicts, because it runs a cancelled event or an older revision.
-     *
-     * @param runningRevisions by event identifier, as the cell reports them
-     */
-    public static List<EventSpec> findCorrections(
-            CenterStateV4 state, String region, Map<String, Integer> runningRevisions) {
-        List<EventSpec> corrections = new ArrayList<>();
-        new TreeMap<>(runningRevisions).forEach((eventId, runningRevision) -> {
-            EventRecord event = state.getEvents().findEvent(eventId).orElse(EventRecord.getDefaultInstance());
-            Share share = event.getSharesMap().get(region);
-            if (share == null || EventTableV4.isUndelivered(share)) {
-                return;
-            }
-            boolean isCancelled = event.getIsCancelled() || share.getIsCancelledLocally();
-            if (isCancelled || runningRevision < share.getAppliedRevision()) {
-                corrections.add(EventTableV4.createSpec(event, share).toBuilder()
-                        .setIsCancelled(isCancelled)
-                        .setFence(state.getCells().getFence(region))
-                        .build());
-            }
-        });
-        return corrections;
-    }
 
     /** Returns the {@code past_events} of a {@code FinishRebuild}, which the center would otherwise never deliver again. */
     static Map<String, PastEvent> findPastEvents(EventTableV4 events, String region, long nowMillis) {

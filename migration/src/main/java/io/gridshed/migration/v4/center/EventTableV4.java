@@ -39,9 +39,6 @@ public final class EventTableV4 {
     private final LinkedHashMap<String, EventRecord> events = new LinkedHashMap<>();
     private final Set<String> undeliveredEventIds = new LinkedHashSet<>();
 
-    /** An event state that {@code region} has yet to confirm. */
-    public record Delivery(String region, EventSpec spec) {}
-
     EventTableV4() {}
 
     public Optional<EventRecord> findEvent(String eventId) {
@@ -51,19 +48,6 @@ public final class EventTableV4 {
     /** Returns all events, oldest first. */
     public List<EventRecord> listEvents() {
         return List.copyOf(events.values());
-    }
-
-    public List<Delivery> listDeliveries() {
-        List<Delivery> deliveries = new ArrayList<>();
-        for (String eventId : undeliveredEventIds) {
-            EventRecord event = requireNonNull(events.get(eventId));
-            event.getSharesMap().forEach((region, share) -> {
-                if (isUndelivered(share)) {
-                    deliveries.add(new Delivery(region, createSpec(event, share)));
-                }
-            });
-        }
-        return deliveries;
     }
 
     /** Returns the time after which no region curtails, counting the regions that follow an earlier revision. */
@@ -108,11 +92,6 @@ public final class EventTableV4 {
         return event.getIsCancelled()
                 ? Math.min(hardEndMillis, deliveryMillis + event.getCancelRampMillis())
                 : hardEndMillis;
-    }
-
-    /** Returns whether every region has cancelled the event at its own API. */
-    public static boolean isCancelledInEveryRegion(EventRecord event) {
-        return event.getSharesMap().values().stream().allMatch(Share::getIsCancelledLocally);
     }
 
     public static boolean isUndelivered(Share share) {
@@ -421,20 +400,6 @@ public final class EventTableV4 {
                             : share.toBuilder()
                                     .setLostCellRevision(share.getRevision())
                                     .build());
-        }
-    }
-
-    /** The restore of a cell closes its shares, so their recovered revisions may be ones that the lost cell applied. */
-    void recordLostRevisions(String region) {
-        for (EventRecord event : listEvents()) {
-            updateShare(
-                    event.getEventId(),
-                    region,
-                    share -> share.getIsCancelledLocally() && isUndelivered(share)
-                            ? share.toBuilder()
-                                    .setLostCellRevision(share.getRevision())
-                                    .build()
-                            : share);
         }
     }
 

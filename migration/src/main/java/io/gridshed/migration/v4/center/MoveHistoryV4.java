@@ -48,21 +48,6 @@ final class MoveHistoryV4 {
         appendMove(move);
     }
 
-    /** Adds a move that a cell has reported, unless it is known. */
-    void insertMove(TransferRecord move) {
-        List<TransferRecord> moves = getMoves(move);
-        int index = 0;
-        for (; index < moves.size() && moves.get(index).getTransferMillis() <= move.getTransferMillis(); index++) {
-            TransferRecord known = moves.get(index);
-            if (known.getTransferMillis() == move.getTransferMillis()
-                    && known.getSourceRegion().equals(move.getSourceRegion())) {
-                moves.set(index, known.getEpoch() == 0 ? move : known);
-                return;
-            }
-        }
-        moves.add(index, move);
-    }
-
     /**
      * Returns the periods in which {@code region} owned a device, without its record and destination.
      *

@@ -9,15 +9,12 @@ import io.gridshed.migration.v4.proto.OpenAdrV4.OpenAdrChange;
 import io.gridshed.migration.v4.proto.OpenAdrV4.OpenAdrObject;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -182,36 +179,6 @@ public final class OpenAdrTableV4 {
     /** The first dispatch event of an OpenADR event has that event's identifier. */
     private static String getFirstEventId(EventRecord event) {
         return event.getReplacedEventIdsCount() == 0 ? event.getEventId() : event.getReplacedEventIds(0);
-    }
-
-    private static int countReplacedEvents(EventRecord event) {
-        return event.getReplacedEventIdsCount() + event.getOmittedReplacedCount();
-    }
-
-    /** Links each event of a backup to the dispatch events that have replaced its own since. Their steps are lost. */
-    void recoverReplacements() {
-        Map<String, EventRecord> newestByFirstId = new HashMap<>();
-        for (EventRecord event : events.listEvents()) {
-            if (event.getReplacedEventIdsCount() > 0) {
-                newestByFirstId.merge(
-                        event.getReplacedEventIds(0),
-                        event,
-                        BinaryOperator.maxBy(Comparator.comparingInt(OpenAdrTableV4::countReplacedEvents)));
-            }
-        }
-        for (OpenAdrObject object : listObjects(OpenAdrObject.Type.TYPE_EVENT)) {
-            EventRecord newest = newestByFirstId.get(object.getId());
-            if (newest != null
-                    && countReplacedEvents(newest) >= object.getLink().getEventIdsCount()) {
-                EventLink.Builder link = object.getLink().toBuilder()
-                        .clearEventIds()
-                        .addAllEventIds(EventTableV4.listReplacedIds(newest))
-                        .addEventIds(newest.getEventId())
-                        .setActiveEventId(newest.getEventId())
-                        .clearSteps();
-                putObject(object.toBuilder().setLink(link).build());
-            }
-        }
     }
 
     List<OpenAdrObject> listAllObjects() {

@@ -3,27 +3,18 @@ package io.gridshed.migration.v4.center;
 import static io.gridshed.migration.v4.device.StoredMessagesV4.parseMessage;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.proto.CenterLogV4.OutboxItem;
 import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
 import io.gridshed.migration.v4.proto.RegionModelV4.EnrollDevices;
 import io.gridshed.migration.v4.proto.RegionModelV4.RegistryChange;
-import io.gridshed.migration.v4.proto.RegionModelV4.Restriction;
-import io.gridshed.migration.v4.proto.RegionModelV4.RestrictionKind;
 import io.gridshed.migration.v4.proto.RegionModelV4.TransferRecord;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -39,141 +30,10 @@ public final class OutboxV4 {
     /** Bounds an item and a batch, so that the transfer records of its releases usually fit in one log entry. */
     static final int MAX_DEVICE_COUNT = 10_000;
 
-    /** What a device takes in a serialized list, for the size of a batch. */
-    private static final int TYPICAL_DEVICE_BYTES = 32;
-
     private final Map<String, NavigableMap<Long, OutboxItem>> itemsByRegion = new TreeMap<>();
-    private final SetMultimap<String, ItemKey> keysByRequestId = LinkedHashMultimap.create();
-    private Consumer<String> confirmationListener = _ -> {};
     private long lastSequence = SET_EPOCH_SEQUENCE;
 
-    private record ItemKey(String region, long sequence) {}
-
     OutboxV4() {}
-
-    /** Sets what the apply thread calls with the request identifier of each item that leaves. */
-    public void setConfirmationListener(Consumer<String> listener) {
-        confirmationListener = listener;
-    }
-
-    /** Returns the first item of {@code region} with a sequence above {@code afterSequence}. */
-    public Optional<OutboxItem> findNextItem(String region, long afterSequence) {
-        return Optional.ofNullable(getItems(region).higherEntry(afterSequence)).map(Map.Entry::getValue);
-    }
-
-    /** Returns the items of {@code region} that follow {@code afterSequence} and fit in one message. */
-    public List<OutboxItem> listNextBatch(String region, long afterSequence) {
-        return collectBatch(getItems(region).tailMap(afterSequence, false).values());
-    }
-
-    /** Returns the exemptions and revocations of {@code region} that follow {@code afterSequence} and fit in one message. */
-    public List<OutboxItem> listUrgentItems(String region, long afterSequence) {
-        return collectBatch(
-                Iterables.filter(getItems(region).tailMap(afterSequence, false).values(), OutboxV4::isUrgent));
-    }
-
-    private static boolean isUrgent(OutboxItem item) {
-        RegistryChange change = item.getChange();
-        return !item.getRequestId().isEmpty()
-                && (change.hasRevokeTokens()
-                        || (change.hasAddRestriction()
-                                && change.getAddRestriction().getKind() == RestrictionKind.RESTRICTION_KIND_EXEMPTION));
-    }
-
-    private static List<OutboxItem> collectBatch(Iterable<OutboxItem> items) {
-        List<OutboxItem> batch = new ArrayList<>();
-        int deviceCount = 0;
-        for (OutboxItem item : items) {
-            deviceCount += Math.max(1, estimateDeviceCount(item));
-            if (deviceCount > MAX_DEVICE_COUNT && !batch.isEmpty()) {
-                break;
-            }
-            batch.add(item);
-        }
-        return batch;
-    }
-
-    /** Returns whether {@code item} is unconfirmed, and none of its devices has changed since it was read. */
-    public boolean isCurrent(OutboxItem item) {
-        return item.equals(getItems(item.getRegion()).get(item.getSequence()));
-    }
-
-    /** Returns the number of items of {@code regions} with a sequence up to {@code maxSequence}. */
-    public int countItems(Collection<String> regions, long maxSequence) {
-        return regions.stream()
-                .mapToInt(region -> getItems(region).headMap(maxSequence, true).size())
-                .sum();
-    }
-
-    /** Like {@link #countItems}, but without recovery records, which have no effect in a region. */
-    public int countChanges(Collection<String> regions, long maxSequence) {
-        return regions.stream()
-                .mapToInt(region -> (int) streamChanges(region, maxSequence).count())
-                .sum();
-    }
-
-    private Stream<OutboxItem> streamChanges(String region, long maxSequence) {
-        return getItems(region).headMap(maxSequence, true).values().stream()
-                .filter(item -> !item.getChange().hasStoreRecoveryRecord());
-    }
-
-    /** Returns the number of items of all regions that enroll devices. */
-    public long countEnrollments() {
-        return itemsByRegion.values().stream()
-                .flatMap(items -> items.values().stream())
-                .filter(OutboxItem::hasEnrolledDevices)
-                .count();
-    }
-
-    /**
-     * Returns a number that falls whenever one of {@code regions} confirms an item up to {@code maxSequence}, and is 0 once
-     * only recovery records remain. Unlike {@link #countChanges}, it reads only up to the first change of each region.
-     */
-    public long computeBacklog(Collection<String> regions, long maxSequence) {
-        return regions.stream()
-                .filter(region -> streamChanges(region, maxSequence).findAny().isPresent())
-                .flatMap(region -> findNextItem(region, 0).stream())
-                .mapToLong(item -> maxSequence - item.getSequence() + 1)
-                .sum();
-    }
-
-    /** Returns the regions in which request {@code requestId} is not yet in effect. */
-    public Set<String> findPendingRegions(String requestId) {
-        Set<String> regions = new TreeSet<>();
-        for (ItemKey key : keysByRequestId.get(requestId)) {
-            OutboxItem item = requireNonNull(getItems(key.region()).get(key.sequence()));
-            regions.add(item.getRegion());
-            regions.add(item.getChange().getReleaseDevices().getDestinationRegion());
-        }
-        regions.remove("");
-        return regions;
-    }
-
-    /** Returns the former regions of {@code devices} that have yet to confirm a record that a request has changed. */
-    public Set<String> findOutdatedFormerRegions(RoaringBitmap devices) {
-        Set<String> regions = new TreeSet<>();
-        for (OutboxItem item : listItems()) {
-            if (item.hasRedirectedDevices()
-                    && !item.getRequestId().isEmpty()
-                    && RoaringBitmap.intersects(BitmapsV4.decodeBitmap(item.getRedirectedDevices()), devices)) {
-                regions.add(item.getRegion());
-            }
-        }
-        return regions;
-    }
-
-    /** Returns, by restriction identifier, the regions that have devices of the restriction and have yet to confirm it. */
-    public SetMultimap<String, String> findPendingRestrictions() {
-        SetMultimap<String, String> regions = LinkedHashMultimap.create();
-        for (OutboxItem item : listItems()) {
-            Restriction restriction = item.getChange().getAddRestriction();
-            if (item.getChange().hasAddRestriction()
-                    && (!item.getRequestId().isEmpty() || restriction.getDeviceIdsCount() > 0)) {
-                regions.put(restriction.getRestrictionId(), item.getRegion());
-            }
-        }
-        return regions;
-    }
 
     /** Returns the sequence of the newest item that was ever added. */
     public long getLastSequence() {
@@ -281,9 +141,6 @@ public final class OutboxV4 {
 
     void putItem(OutboxItem item) {
         getItems(item.getRegion()).put(item.getSequence(), item);
-        if (!item.getRequestId().isEmpty()) {
-            keysByRequestId.put(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()));
-        }
     }
 
     void restoreLastSequence(long sequence) {
@@ -292,25 +149,6 @@ public final class OutboxV4 {
 
     private void removeItem(OutboxItem item) {
         getItems(item.getRegion()).remove(item.getSequence());
-        if (keysByRequestId.remove(item.getRequestId(), new ItemKey(item.getRegion(), item.getSequence()))) {
-            confirmationListener.accept(item.getRequestId());
-        }
-    }
-
-    private static int estimateDeviceCount(OutboxItem item) {
-        return switch (item.getContentCase()) {
-            case ENROLLED_DEVICES ->
-                BitmapsV4.decodeBitmap(item.getEnrolledDevices()).getCardinality()
-                        + item.getCommittedRecords().size() / TYPICAL_DEVICE_BYTES;
-            // A cell takes these only alone.
-            case REDIRECTED_DEVICES, ADOPTION -> MAX_DEVICE_COUNT;
-            case CHANGE, CONTENT_NOT_SET ->
-                item.getChange().hasRestoreOwnership()
-                        ? MAX_DEVICE_COUNT
-                        : Math.max(
-                                item.getChange().getReleaseDevices().getDeviceIdsCount(),
-                                item.getChange().getSerializedSize() / TYPICAL_DEVICE_BYTES);
-        };
     }
 
     private NavigableMap<Long, OutboxItem> getItems(String region) {

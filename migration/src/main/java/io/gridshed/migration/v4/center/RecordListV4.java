@@ -13,16 +13,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.function.Supplier;
 
-/** An append-only list that keeps all but its newest records in a {@link PageStoreV4}. Not thread-safe, even for reads. */
+/** An append-only list that keeps all but its newest records serialized. Not thread-safe, even for reads. */
 final class RecordListV4<T extends MessageLite> extends AbstractList<T> implements RandomAccess {
     private static final int PAGE_BYTES = 16 << 10;
 
     /** @param content the length and the bytes of each record */
-    private record Page(int firstIndex, Supplier<ByteString> content) {}
+    private record Page(int firstIndex, ByteString content) {}
 
-    private final PageStoreV4 store;
     private final Parser<T> parser;
     private final List<Page> pages = new ArrayList<>();
     private final List<T> newestRecords = new ArrayList<>();
@@ -31,8 +29,7 @@ final class RecordListV4<T extends MessageLite> extends AbstractList<T> implemen
     private int cachedFirstIndex;
     private List<byte[]> cachedRecords = List.of();
 
-    RecordListV4(PageStoreV4 store, Parser<T> parser) {
-        this.store = store;
+    RecordListV4(Parser<T> parser) {
         this.parser = parser;
     }
 
@@ -63,7 +60,7 @@ final class RecordListV4<T extends MessageLite> extends AbstractList<T> implemen
 
     /** Returns a list that later records do not change, and that one other thread may read. It reads no page. */
     List<T> createSnapshot() {
-        var snapshot = new RecordListV4<>(store, parser);
+        var snapshot = new RecordListV4<>(parser);
         snapshot.pages.addAll(pages);
         snapshot.newestRecords.addAll(newestRecords);
         snapshot.storedCount = storedCount;
@@ -74,7 +71,7 @@ final class RecordListV4<T extends MessageLite> extends AbstractList<T> implemen
         ByteBuffer content = ByteBuffer.allocate(newestBytes);
         newestRecords.forEach(
                 record -> content.putInt(record.getSerializedSize()).put(record.toByteArray()));
-        pages.add(new Page(storedCount, store.writePage(ByteString.copyFrom(content.flip()))));
+        pages.add(new Page(storedCount, ByteString.copyFrom(content.flip())));
         storedCount += newestRecords.size();
         newestRecords.clear();
         newestBytes = 0;
@@ -82,7 +79,7 @@ final class RecordListV4<T extends MessageLite> extends AbstractList<T> implemen
 
     private void cachePage(Page page) {
         List<byte[]> records = new ArrayList<>();
-        ByteBuffer content = page.content().get().asReadOnlyByteBuffer();
+        ByteBuffer content = page.content().asReadOnlyByteBuffer();
         while (content.hasRemaining()) {
             records.add(new byte[content.getInt()]);
             content.get(records.getLast());

@@ -43,9 +43,9 @@ final class RecordMapV4<T extends MessageLite> {
         }
     }
 
-    RecordMapV4(PageStoreV4 store, Parser<T> parser, Function<T, String> getKey) {
+    RecordMapV4(Parser<T> parser, Function<T, String> getKey) {
         this.getKey = getKey;
-        versions = new RecordListV4<>(store, parser);
+        versions = new RecordListV4<>(parser);
         records = new Records<>(versions, new IntColumnV4(), new HashMap<>());
     }
 

@@ -1,7 +1,5 @@
 package io.gridshed.migration.v4.center;
 
-import static io.gridshed.migration.v4.device.StoredMessagesV4.parseMessage;
-
 import io.gridshed.migration.v4.proto.CenterLogV4.Decision;
 import io.gridshed.migration.v4.proto.CenterLogV4.EventRecord;
 import io.gridshed.migration.v4.proto.CenterLogV4.OperatorRequest;
@@ -11,11 +9,7 @@ import io.gridshed.migration.v4.proto.OpenAdrV4.OpenAdrObject;
 import io.gridshed.migration.v4.proto.RegionModelV4.RecoveryRecord;
 import io.gridshed.migration.v4.proto.RegionModelV4.RegistryChange;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Sends the cells the state that no region needs but a restored center would lack, and merges it back: refusals, decisions on
@@ -125,59 +119,5 @@ final class RecoveryRecordsV4 {
                 .build();
         regions.forEach(region -> center.getOutbox()
                 .addChange(region, requestId, RegistryChange.newBuilder().setStoreRecoveryRecord(record)));
-    }
-
-    /**
-     * Merges the records that are newer than the backup, once the cells' events are merged. An event that no cell has stays
-     * lost unless it replaces another, and so do the objects and decisions that name it.
-     */
-    void mergeRecords(Stream<RecoveryRecord> records) {
-        Map<String, SnapshotRecord> newestByKey = new LinkedHashMap<>();
-        records.sorted(Comparator.comparingLong(RecoveryRecord::getCenterSequence))
-                .forEachOrdered(record -> newestByKey.put(
-                        record.getKey(),
-                        parseMessage(
-                                SnapshotRecord.parser(), record.getContent().toByteArray(), "A recovery record")));
-        Collection<SnapshotRecord> newest = newestByKey.values();
-        newest.stream().filter(SnapshotRecord::hasToken).forEach(record -> mergeToken(record.getToken()));
-        newest.stream()
-                .filter(SnapshotRecord::hasEvent)
-                .map(SnapshotRecord::getEvent)
-                .sorted(Comparator.comparingLong(EventRecord::getEventNumber))
-                .forEachOrdered(new EventRecordMergerV4(center.getEvents())::mergeRecord);
-        newest.stream()
-                .filter(SnapshotRecord::hasOpenadrObject)
-                .map(SnapshotRecord::getOpenadrObject)
-                .filter(object -> object.getLink().getEventIdsList().stream()
-                        .allMatch(
-                                eventId -> center.getEvents().findEvent(eventId).isPresent()))
-                .sorted(Comparator.comparingLong(OpenAdrObject::getCreatedMillis))
-                .forEachOrdered(center.getOpenAdr()::putObject);
-        newest.stream()
-                .filter(SnapshotRecord::hasDecision)
-                .map(SnapshotRecord::getDecision)
-                .filter(decision -> decision.getEventsList().stream().allMatch(this::isRecovered))
-                .forEach(center::recoverDecision);
-    }
-
-    private void mergeToken(TokenRecord token) {
-        PolicyTableV4 policies = center.getPolicies();
-        boolean isRevoked = policies.findToken(token.getTokenId())
-                .filter(TokenRecord::getIsRevoked)
-                .isPresent();
-        policies.putToken(token.toBuilder().setIsRevoked(isRevoked).build());
-        if (token.getIsRevoked() && !isRevoked) {
-            policies.revokeToken("", token.getTokenId());
-        }
-    }
-
-    private boolean isRecovered(EventRecord decided) {
-        return center.getEvents()
-                .findEvent(decided.getEventId())
-                .filter(event -> decided.getRevision() <= event.getRevision()
-                        && decided.getSharesMap()
-                                .keySet()
-                                .containsAll(event.getSharesMap().keySet()))
-                .isPresent();
     }
 }

@@ -2,7 +2,6 @@ package io.gridshed.migration.v4.center;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.device.IdListsV4;
 import io.gridshed.migration.v4.device.IntColumnV4;
@@ -13,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -38,11 +35,9 @@ final class RestrictionCoverageV4 {
 
     private final IntColumnV4 nextLinks = new IntColumnV4();
 
-    RestrictionCoverageV4(DeviceDirectoryV4 directory, PageStoreV4 store) {
+    RestrictionCoverageV4(DeviceDirectoryV4 directory) {
         records = new RecordMapV4<>(
-                store,
-                RestrictionRecord.parser(),
-                record -> record.getRestriction().getRestrictionId());
+                RestrictionRecord.parser(), record -> record.getRestriction().getRestrictionId());
         this.directory = directory;
     }
 
@@ -116,33 +111,6 @@ final class RestrictionCoverageV4 {
                         ? directory.findDevices(restriction.getDeviceIdsList())
                         : devicesById.getOrDefault(restrictionId, new RoaringBitmap()));
         return devices;
-    }
-
-    /** Returns, by directory index, the identifiers of the restrictions that cover each of {@code devices}. */
-    SetMultimap<Integer, String> findRestrictionIds(RoaringBitmap devices) {
-        SetMultimap<Integer, String> namingIds = TreeMultimap.create();
-        devicesById.forEach((restrictionId, covered) -> {
-            if (RoaringBitmap.intersects(covered, devices)) {
-                RoaringBitmap.and(covered, devices).forEach((int index) -> namingIds.put(index, restrictionId));
-            }
-        });
-        SetMultimap<Integer, String> idsByDevice = LinkedHashMultimap.create();
-        for (int index : devices) {
-            namingIds.putAll(index, listSingleRestrictionIds(index));
-            idsByDevice.putAll(index, namingIds.get(index));
-            idsByDevice.putAll(index, new TreeSet<>(idsByHome.get(directory.getHomeId(index))));
-        }
-        return idsByDevice;
-    }
-
-    private List<String> listSingleRestrictionIds(int deviceIndex) {
-        return IntStream.iterate(
-                        firstLinks.getValue(deviceIndex) - 1,
-                        ordinal -> ordinal >= 0,
-                        ordinal -> nextLinks.getValue(ordinal) - 1)
-                .filter(singleOrdinals::contains)
-                .mapToObj(ordinal -> records.getRecord(ordinal).getRestriction().getRestrictionId())
-                .toList();
     }
 
     /** Keeps each device covered by the restrictions of the home that its earlier record names. */

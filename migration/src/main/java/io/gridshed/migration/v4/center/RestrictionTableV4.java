@@ -3,8 +3,6 @@ package io.gridshed.migration.v4.center;
 import com.google.common.collect.ImmutableSet;
 import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.device.DeviceFieldV4;
-import io.gridshed.migration.v4.device.DeviceIdTableV4;
-import io.gridshed.migration.v4.device.DeviceRegistryV4;
 import io.gridshed.migration.v4.device.IdListsV4;
 import io.gridshed.migration.v4.proto.CenterLogV4.Decision;
 import io.gridshed.migration.v4.proto.CenterLogV4.DeviceOwnership;
@@ -13,9 +11,7 @@ import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
 import io.gridshed.migration.v4.proto.RegionModelV4.RegistryChange;
 import io.gridshed.migration.v4.proto.RegionModelV4.RemoveRestrictions;
 import io.gridshed.migration.v4.proto.RegionModelV4.Restriction;
-import io.gridshed.migration.v4.region.RegionStateMachineV4;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -59,21 +55,6 @@ public final class RestrictionTableV4 {
     /** Returns all restrictions, removed ones included, by number. The list is lazy, and one other thread may read it. */
     public List<RestrictionRecord> listRestrictions() {
         return coverage.listRecords();
-    }
-
-    /** Returns the regions that hold, or held last, a device that the restriction covers. */
-    public Set<String> findCoveredRegions(String restrictionId) {
-        return findRegions(coverage.findCoveredDevices(restrictionId));
-    }
-
-    /** Returns the restrictions that cover the device at {@code index} and have not ended, without their lists. */
-    public List<Restriction> listDeviceRestrictions(int index, long nowMillis) {
-        return coverage.findRestrictionIds(RoaringBitmap.bitmapOf(index)).values().stream()
-                .map(id -> findRestriction(id).orElseThrow().getRestriction())
-                .filter(restriction -> restriction.getEndMillis() == 0 || nowMillis < restriction.getEndMillis())
-                .map(restriction ->
-                        restriction.toBuilder().clearDeviceIds().clearHomeIds().build())
-                .toList();
     }
 
     Decision addRestriction(String requestId, RestrictionRecord.Builder record, long earliestMillis) {
@@ -132,20 +113,6 @@ public final class RestrictionTableV4 {
         }
     }
 
-    /** Makes a known restriction cover {@code deviceIds} too, and tells the regions of those that it did not cover. */
-    void extendRestriction(String restrictionId, Collection<String> deviceIds) {
-        findRestriction(restrictionId).filter(record -> !record.getIsRemoved()).ifPresent(record -> {
-            RoaringBitmap added =
-                    RoaringBitmap.andNot(directory.findDevices(deviceIds), coverage.findCoveredDevices(restrictionId));
-            coverage.retainDevices(restrictionId, added);
-            Restriction summary = record.getRestriction().toBuilder()
-                    .clearHomeIds()
-                    .clearDeviceIds()
-                    .build();
-            cells.getRegions().forEach(region -> sendRestriction(summary, added, region, ""));
-        });
-    }
-
     /** Every region gets the removal, because a moved device may have carried the restriction there. */
     Decision removeRestriction(String requestId, String restrictionId) {
         RestrictionRecord record = findRestriction(restrictionId).orElse(null);
@@ -193,46 +160,6 @@ public final class RestrictionTableV4 {
         for (String recipient : cells.getRegions()) {
             sendRestriction(remaining, devices, recipient, "");
             sendNarrowing(uncovered, devices, recipient);
-        }
-    }
-
-    /** Records a removal that a cell holds. That cell would ignore a new restriction with the same identifier. */
-    void recoverRemoval(String restrictionId) {
-        if (findRestriction(restrictionId).isEmpty()) {
-            coverage.addRecord(RestrictionRecord.newBuilder()
-                    .setRestriction(Restriction.newBuilder().setRestrictionId(restrictionId)));
-        }
-        if (!findRestriction(restrictionId).orElseThrow().getIsRemoved()) {
-            removeRestriction("", restrictionId);
-        }
-    }
-
-    /** Sends a restriction as it is now, unless it is removed, to a region that may have it already. */
-    void resendRestriction(String restrictionId, String region, String requestId) {
-        findRestriction(restrictionId)
-                .filter(record -> !record.getIsRemoved())
-                .ifPresent(record -> sendRestriction(
-                        record.getRestriction(), coverage.findCoveredDevices(restrictionId), region, requestId));
-    }
-
-    /**
-     * Sends each restriction in force that {@code cell} lacks for one of its devices. A removal at the region's own API may
-     * have been lost with an earlier cell. One that was not lost takes effect again at its merge.
-     */
-    void resendMissingRestrictions(String region, RegionStateMachineV4 cell, long nowMillis) {
-        DeviceRegistryV4 registry = cell.getRegistry();
-        for (RestrictionRecord record : listRestrictions()) {
-            String restrictionId = record.getRestriction().getRestrictionId();
-            long endMillis = record.getRestriction().getEndMillis();
-            RoaringBitmap restricted = cell.findRestrictedDevices(restrictionId).orElseGet(RoaringBitmap::new);
-            if ((endMillis == 0 || nowMillis < endMillis)
-                    && coverage.findCoveredDevices(restrictionId).stream()
-                            .map(index -> registry.findDeviceIndex(directory.getDeviceId(index)))
-                            .anyMatch(deviceIndex -> deviceIndex != DeviceIdTableV4.NOT_FOUND
-                                    && registry.isOwned(deviceIndex)
-                                    && !restricted.contains(deviceIndex))) {
-                resendRestriction(restrictionId, region, "");
-            }
         }
     }
 

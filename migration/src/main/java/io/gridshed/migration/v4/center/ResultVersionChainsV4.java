@@ -36,13 +36,6 @@ public final class ResultVersionChainsV4 {
         return versionsByEventId.getOrDefault(eventId, ImmutableList.of());
     }
 
-    /** Returns the newest version of each event whose identifier sorts after {@code afterEventId}, in that order. */
-    public synchronized List<EventVersionEntry> listNewestVersions(String afterEventId) {
-        return versionsByEventId.tailMap(afterEventId, false).values().stream()
-                .map(List::getLast)
-                .toList();
-    }
-
     public synchronized EventVersionSnapshot captureSnapshot() {
         var snapshot = EventVersionSnapshot.newBuilder().setFormatVersion(SNAPSHOT_FORMAT_VERSION);
         versionsByEventId.values().forEach(snapshot::addAllVersions);

@@ -2,20 +2,6 @@ package io.gridshed.migration.v4.device;
 
 /** What a desired state asks of an appliance. */
 public sealed interface ActionV4 {
-    /** Return to the appliance's own schedule at once. */
-    Release RELEASE = new Release(0);
-
-    /**
-     * Return to the appliance's own schedule. A release can shorten a running curtailment, but never starts or extends
-     * one.
-     *
-     * @param releaseAtMillis the region time at which a running curtailment ends; 0 for immediately
-     */
-    record Release(long releaseAtMillis) implements ActionV4 {
-        public Release {
-            LimitsV4.checkTime("releaseAtMillis", releaseAtMillis);
-        }
-    }
 
     /** An action that reduces the load drawn from the grid. */
     sealed interface Curtailment extends ActionV4 {}

@@ -5,7 +5,6 @@ import io.gridshed.migration.v4.proto.RegionSnapshotV4.CurtailedRecord;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.SnapshotPart;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,12 +34,6 @@ public final class CurtailedRecordsV4 {
 
     public void removeEvents(Predicate<String> eventIdFilter) {
         recordsByEventId.keySet().removeIf(eventIdFilter);
-    }
-
-    Optional<DeviceRecord> findRecord(String eventId, int deviceIndex) {
-        return Optional.ofNullable(
-                        recordsByEventId.getOrDefault(eventId, Map.of()).get(deviceIndex))
-                .map(CurtailedRecord::getDevice);
     }
 
     Stream<SnapshotPart> captureParts() {

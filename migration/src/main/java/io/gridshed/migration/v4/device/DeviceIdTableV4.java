@@ -10,7 +10,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,15 +49,6 @@ public final class DeviceIdTableV4 {
 
     private int movedCount;
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchedContents;
-
-    /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
-    public static boolean isValidId(String id) {
-        return !id.isEmpty() && id.getBytes(UTF_8).length <= MAX_ID_BYTES;
-    }
-
     public int getCount() {
         return count;
     }
@@ -72,21 +62,6 @@ public final class DeviceIdTableV4 {
     /** Returns the index of the identifier with these UTF-8 bytes, or {@link #NOT_FOUND}. */
     public int findIndex(byte[] bytes, int offset, int length) {
         return findHashedIndex(bytes, offset, length, computeHash(bytes, offset, length));
-    }
-
-    /** Loads the slots of {@code ids} into the processor's cache. These misses overlap, unlike those of separate lookups. */
-    void prefetchSlots(List<String> ids) {
-        var hashes = new int[ids.size()];
-        for (int position = 0; position < hashes.length; position++) {
-            byte[] bytes = ids.get(position).getBytes(UTF_8);
-            hashes[position] = computeHash(bytes, 0, bytes.length);
-        }
-        AtomicIntegerArray currentSlots = slots;
-        int contents = 0;
-        for (int hash : hashes) {
-            contents |= currentSlots.getPlain(hash & (currentSlots.length() - 1));
-        }
-        prefetchedContents = contents;
     }
 
     private int findHashedIndex(byte[] bytes, int offset, int length, int hash) {

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.ColumnPage;
@@ -36,9 +34,6 @@ public final class DeviceTableV4 {
     /** The indexes of a smaller table are rebuilt in milliseconds. */
     private static final int MIN_PARALLEL_DEVICE_COUNT = 100_000;
 
-    /** With many more, the first slots and their page translations are evicted before their use. */
-    private static final int PREFETCH_COUNT = 64;
-
     private final DeviceIdTableV4 deviceIds = new DeviceIdTableV4();
     private final DeviceIdTableV4 homeIds = new DeviceIdTableV4();
     private final DeviceIdTableV4 labels = new DeviceIdTableV4();
@@ -49,8 +44,6 @@ public final class DeviceTableV4 {
     private final Map<DeviceFieldV4, LabelIndexV4> labelIndexes = new EnumMap<>(
             Map.of(DeviceFieldV4.SUBSTATION, new LabelIndexV4(), DeviceFieldV4.FEEDER, new LabelIndexV4()));
     private final HomeIndexV4 homeIndex = new HomeIndexV4();
-    private final SpellingIndexV4 homeSpellings = new SpellingIndexV4(homeIds);
-    private final SpellingIndexV4 deviceSpellings = new SpellingIndexV4(deviceIds);
     private final CurtailedRecordsV4 curtailedRecords = new CurtailedRecordsV4();
     private final ScopeRecordsV4 scopeRecords = new ScopeRecordsV4();
     private volatile int publishedCount;
@@ -151,18 +144,6 @@ public final class DeviceTableV4 {
         return homeIndex.findDevices(findNameValues(DeviceFieldV4.HOME, homeIds));
     }
 
-    /** Returns {@code names}, followed by their other spellings that are the home of an owned device. Not for the apply thread. */
-    public List<String> listHomeSpellings(List<String> names) {
-        return homeSpellings.listWithSpellings(
-                names,
-                other -> !findDevicesByName(DeviceFieldV4.HOME, List.of(other)).isEmpty());
-    }
-
-    /** Returns {@code ids}, followed by their other spellings that name an owned device. Not for the apply thread. */
-    public List<String> listDeviceSpellings(List<String> ids) {
-        return deviceSpellings.listWithSpellings(ids, other -> isOwned(deviceIds.findIndex(other)));
-    }
-
     /** Scans the published devices. */
     public RoaringBitmap findOwnedDevices(IntPredicate filter) {
         RoaringBitmapWriter<RoaringBitmap> writer =
@@ -173,15 +154,6 @@ public final class DeviceTableV4 {
             }
         }
         return writer.get();
-    }
-
-    /** Iterates over {@code records}, and loads the slots of the next few devices and homes ahead of their lookups. */
-    public Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> records) {
-        return Iterables.concat(Iterables.transform(Iterables.partition(records, PREFETCH_COUNT), group -> {
-            deviceIds.prefetchSlots(Lists.transform(group, DeviceRecord::getDeviceId));
-            homeIds.prefetchSlots(Lists.transform(group, DeviceRecord::getHomeId));
-            return group;
-        }));
     }
 
     /** Writes the record's fields. The key generation is only raised, and a known meter range stays known. */

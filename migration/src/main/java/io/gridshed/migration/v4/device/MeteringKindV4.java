@@ -1,7 +1,6 @@
 package io.gridshed.migration.v4.device;
 
 import java.util.List;
-import java.util.Locale;
 
 /** How a device knows its power and energy. Ordinals are stored, so new constants go last. */
 public enum MeteringKindV4 {
@@ -14,11 +13,4 @@ public enum MeteringKindV4 {
 
     /** All constants, indexed by ordinal. */
     public static final List<MeteringKindV4> ALL = List.of(values());
-
-    private final String externalName = name().toLowerCase(Locale.ROOT);
-
-    /** Returns the name used in files and APIs, such as {@code runtime}. */
-    public String getExternalName() {
-        return externalName;
-    }
 }

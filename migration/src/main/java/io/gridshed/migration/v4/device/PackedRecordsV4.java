@@ -1,18 +1,13 @@
 package io.gridshed.migration.v4.device;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.gridshed.migration.v4.proto.RegionModelV4.DeviceRecord;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The compact form in which lists of {@link DeviceRecord} are logged and sent. It is a stored format.
@@ -39,79 +34,7 @@ public final class PackedRecordsV4 {
     private static final int IS_METER_RANGE_KNOWN = 12;
     private static final int VALUE_COUNT = 13;
 
-    /** The varints of the mask and the values, and five identifiers. */
-    private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 5 * (2 + DeviceIdTableV4.MAX_ID_BYTES);
-
     private PackedRecordsV4() {}
-
-    /** Packs one list. Not thread-safe. */
-    public static final class Encoder {
-        private ByteBuffer output = ByteBuffer.allocate(MAX_RECORD_BYTES);
-        private final Map<String, Integer> labelPositions = new HashMap<>(Map.of("", 0));
-        private final List<String> labels = new ArrayList<>(List.of(""));
-        private final int[] values = new int[VALUE_COUNT];
-        private final PrefixCodec deviceIds = new PrefixCodec();
-        private final PrefixCodec homeIds = new PrefixCodec();
-        private final PrefixCodec labelTexts = new PrefixCodec();
-        private int recordCount;
-
-        /** Each identifier of {@code record} must have at most {@link DeviceIdTableV4#MAX_ID_BYTES} bytes. */
-        public void addRecord(DeviceRecord record) {
-            if (output.remaining() < MAX_RECORD_BYTES) {
-                output = ByteBuffer.allocate(2 * output.capacity()).put(output.flip());
-            }
-            int writtenLabelCount = labels.size();
-            int mask = setValue(DEVICE_TYPE, record.getDeviceType())
-                    | setValue(RATED_WATTS, record.getRatedWatts())
-                    | setValue(METER_IMPORT_LIMIT, record.getMeterImportLimitWatts())
-                    | setValue(METERING_KIND, record.getMeteringKind())
-                    | setValue(SUBSTATION, addLabel(record.getSubstation()))
-                    | setValue(FEEDER, addLabel(record.getFeeder()))
-                    | setValue(PROGRAM, addLabel(record.getProgram()))
-                    | setValue(REFRESH_SECONDS, record.getRefreshSeconds())
-                    | setValue(METER_EXPORT_LIMIT, record.getMeterExportLimitWatts())
-                    | setValue(COMFORT_MINIMUM, record.getComfortMinimumTenths())
-                    | setValue(COMFORT_MAXIMUM, record.getComfortMaximumTenths())
-                    | setValue(KEY_GENERATION, record.getKeyGeneration())
-                    | setValue(IS_METER_RANGE_KNOWN, record.getIsMeterRangeKnown() ? 1 : 0);
-            writeVarint(output, mask);
-            for (; mask != 0; mask &= mask - 1) {
-                int field = Integer.numberOfTrailingZeros(mask);
-                writeVarint(output, values[field]);
-                if (isLabel(field) && values[field] == writtenLabelCount) {
-                    labelTexts.writeId(output, labels.get(writtenLabelCount++));
-                }
-            }
-            deviceIds.writeId(output, record.getDeviceId());
-            homeIds.writeId(output, record.getHomeId());
-            recordCount++;
-        }
-
-        public int getRecordCount() {
-            return recordCount;
-        }
-
-        public ByteString toByteString() {
-            return ByteString.copyFrom(output.array(), 0, output.position());
-        }
-
-        /** Returns the bit of {@code field} if its value has changed, and otherwise 0. */
-        private int setValue(int field, int value) {
-            int bit = values[field] == value ? 0 : 1 << field;
-            values[field] = value;
-            return bit;
-        }
-
-        private int addLabel(String label) {
-            Integer position = labelPositions.get(label);
-            if (position == null) {
-                position = labels.size();
-                labels.add(label);
-                labelPositions.put(label, position);
-            }
-            return position;
-        }
-    }
 
     /** Throws {@link IllegalArgumentException} if {@code packed} is malformed. Equal labels are the same object. */
     public static List<DeviceRecord> decodeRecords(ByteString packed) {
@@ -168,32 +91,9 @@ public final class PackedRecordsV4 {
         return field >= SUBSTATION && field <= PROGRAM;
     }
 
-    private static void writeVarint(ByteBuffer output, int value) {
-        int rest = value;
-        for (; rest >>> 7 != 0; rest >>>= 7) {
-            output.put((byte) (rest | 0x80));
-        }
-        output.put((byte) rest);
-    }
-
     /** Writes or reads one series of identifiers. */
     private static final class PrefixCodec {
         private final byte[] previous = new byte[DeviceIdTableV4.MAX_ID_BYTES];
-        private int previousLength;
-
-        void writeId(ByteBuffer output, String id) {
-            byte[] bytes = id.getBytes(UTF_8);
-            checkArgument(bytes.length <= previous.length, "id=%s exceeds %s bytes", id, previous.length);
-            int mismatch = Arrays.mismatch(previous, 0, previousLength, bytes, 0, bytes.length);
-            int prefixLength = mismatch < 0 ? bytes.length : mismatch;
-            output.put((byte) prefixLength);
-            output.put((byte) (bytes.length - prefixLength));
-            for (int position = prefixLength; position < bytes.length; position++) {
-                output.put(bytes[position]);
-                previous[position] = bytes[position];
-            }
-            previousLength = bytes.length;
-        }
 
         String readId(CodedInputStream input) throws IOException {
             int prefixLength = input.readRawByte();

@@ -37,14 +37,6 @@ public final class ScopeRecordsV4 {
         recordsByEventId.put(record.getEventId(), record);
     }
 
-    RoaringBitmap findDevices(EventSpec spec, DeviceTableV4 devices) {
-        // The writer saves the record before it changes the labels, so they are read first.
-        RoaringBitmap present = findPresentDevices(spec.getScope(), devices);
-        return findRecord(spec)
-                .map(record -> BitmapsV4.decodeBitmap(record.getDevices()))
-                .orElse(present);
-    }
-
     Stream<SnapshotPart> captureParts() {
         return List.copyOf(recordsByEventId.values()).stream()
                 .map(record -> SnapshotPart.newBuilder().setScopeRecord(record).build());

@@ -31,19 +31,6 @@ final class AdoptedUsageApplierV4 {
                         && data.shadows.getShadow(charge.getKey()).getEventId().isEmpty());
     }
 
-    /** Returns the devices of {@link #findWaivableCharges} for each event. */
-    static Map<String, RoaringBitmap> findUnstartedDevices(RegionDataV4 data, long timeMillis) {
-        Map<String, RoaringBitmap> devicesByEventId = new TreeMap<>();
-        for (String eventId : data.adoptedCharges.getEventIds()) {
-            findWaivableCharges(data, eventId, timeMillis)
-                    .keySet()
-                    .forEach(deviceIndex -> devicesByEventId
-                            .computeIfAbsent(eventId, _ -> new RoaringBitmap())
-                            .add(deviceIndex.intValue()));
-        }
-        return devicesByEventId;
-    }
-
     /**
      * @param departedCharges those with which each device last left this region. Another region may have waived them since,
      *     so only {@code adoptedCharges} counts from now on.

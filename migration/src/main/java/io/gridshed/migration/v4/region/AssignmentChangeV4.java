@@ -1,6 +1,5 @@
 package io.gridshed.migration.v4.region;
 
-import io.gridshed.migration.v4.device.EnumNamesV4;
 import io.gridshed.migration.v4.proto.RegionModelV4.AssignmentCause;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,9 +17,4 @@ public record AssignmentChangeV4(
         AssignmentCause cause,
         long notBeforeMillis,
         RoaringBitmap addedDevices,
-        RoaringBitmap releasedDevices) {
-    /** Returns the name of {@code cause} in result rows and in the operator API, such as {@code program_limit}. */
-    public static String formatCause(AssignmentCause cause) {
-        return EnumNamesV4.formatConstant(cause).substring("assignment_cause_".length());
-    }
-}
+        RoaringBitmap releasedDevices) {}

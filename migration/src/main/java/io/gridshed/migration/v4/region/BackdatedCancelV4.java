@@ -1,9 +1,7 @@
 package io.gridshed.migration.v4.region;
 
-import com.google.common.collect.Streams;
 import io.gridshed.migration.v4.proto.RegionModelV4.EventPhase;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Cancels events as of a time that precedes their last entries, because those entries have a wrong time or reached no
@@ -22,14 +20,6 @@ final class BackdatedCancelV4 {
                 .filter(event -> event.getHardEndMillis() > cancelMillis && !event.wasFinishedBy(cancelMillis))
                 .map(RegionEventV4::getEventId)
                 .toList();
-    }
-
-    /** Returns the time of the last entry before {@code limitMillis} that concerned an event, or 0. */
-    static long findLastEntryMillis(List<RegionEventV4> events, long limitMillis) {
-        return events.stream()
-                .flatMap(BackdatedCancelV4::streamEntryMillis)
-                .filter(timeMillis -> timeMillis < limitMillis)
-                .reduce(0L, Math::max);
     }
 
     List<String> getEventIds() {
@@ -53,11 +43,5 @@ final class BackdatedCancelV4 {
                     earlierCancelMillis == 0 ? cancelMillis : Math.min(earlierCancelMillis, cancelMillis),
                     /* isCancelledLocally= */ true)));
         }
-    }
-
-    private static Stream<Long> streamEntryMillis(RegionEventV4 event) {
-        return Streams.concat(
-                event.revisions().stream().map(EventRevisionV4::timeMillis),
-                event.changes().stream().map(AssignmentChangeV4::timeMillis));
     }
 }

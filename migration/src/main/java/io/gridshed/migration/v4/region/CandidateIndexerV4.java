@@ -62,20 +62,6 @@ final class CandidateIndexerV4 {
         return cells;
     }
 
-    CandidateTableV4.Staleness compareWith(CandidateTableV4 table) {
-        RoaringBitmap stale =
-                RoaringBitmap.xor(RoaringBitmap.and(range, table.sets().eligible()), sets.eligible());
-        int otherCellCount = 0;
-        ByteBuffer committed = table.getCellBlock(blockIndex).asReadOnlyByteBuffer();
-        for (ByteBuffer computed = cells.asReadOnlyByteBuffer(); computed.hasRemaining(); ) {
-            char cell = computed.getChar();
-            otherCellCount += committed.hasRemaining() && committed.getChar() == cell ? 0 : 1;
-        }
-        return new CandidateTableV4.Staleness(
-                stale.getCardinality() + otherCellCount,
-                table.sets().findDifferences(range, sets).getCardinality());
-    }
-
     private void addEvent(TrackedEventV4 tracked, int[] useCounts) {
         RegionEventV4 event = tracked.event();
         RoaringBitmap used = RoaringBitmap.and(range, event.selectedDevices());

@@ -64,11 +64,6 @@ public final class CommandTimesV4 {
         return followRestores(Restore::startMillis);
     }
 
-    /** Returns when the last device had to return. */
-    public long getHardEndMillis() {
-        return followRestores(restore -> restore.startMillis + restore.windowMillis);
-    }
-
     /** Returns when the devices that {@code change} added began their curtailment. */
     public long getBeginMillis(AssignmentChangeV4 change) {
         return followAmends(

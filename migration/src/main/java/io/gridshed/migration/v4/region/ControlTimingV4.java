@@ -4,11 +4,6 @@ import java.time.Duration;
 
 /** The durations on which the freshness and expiry guarantees rest. */
 public final class ControlTimingV4 {
-    /** A curtailment may be written to a socket only this long after the start of a completed read barrier. */
-    public static final Duration SEND_WINDOW = Duration.ofMillis(200);
-
-    /** Replaces {@link #SEND_WINDOW} while the control log says so. A read barrier takes longer only on slow disks. */
-    public static final Duration LONG_SEND_WINDOW = Duration.ofSeconds(2);
 
     /** A message's {@code deliver_by} is its send time plus this. */
     public static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);

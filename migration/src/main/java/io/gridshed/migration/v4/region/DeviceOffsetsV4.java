@@ -12,13 +12,6 @@ public final class DeviceOffsetsV4 {
 
     private DeviceOffsetsV4() {}
 
-    static long getLeaseEndMillis(String eventId, int deviceIndex, long leaseStartMillis) {
-        return leaseStartMillis
-                + ControlTimingV4.MIN_LEASE.toMillis()
-                + scaleOffset(
-                        computeHash(eventId, deviceIndex) >>> OFFSET_BITS, ControlTimingV4.LEASE_STAGGER.toMillis());
-    }
-
     public static long getRestoreMillis(String eventId, int deviceIndex, long windowStartMillis, long windowMillis) {
         return windowStartMillis + scaleOffset(computeHash(eventId, deviceIndex), windowMillis);
     }

@@ -48,7 +48,7 @@ final class EnrollmentApplierV4 {
         Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
         Map<String, RoaringBitmap> joinedByProgram = new LinkedHashMap<>();
         var reassigned = new RoaringBitmap();
-        for (DeviceRecord record : data.devices.prefetchRecords(records)) {
+        for (DeviceRecord record : records) {
             int previousCount = data.devices.getDeviceIds().getCount();
             int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
             if (deviceIndex == previousCount) {

@@ -8,11 +8,6 @@ public final class EventPrioritiesV4 {
 
     private EventPrioritiesV4() {}
 
-    /** Returns whether a quote is for a preview, which has no revision, and not for an event that is being created. */
-    public static boolean isPreview(EventSpec spec) {
-        return spec.getRevision() == 0;
-    }
-
     public static boolean isEmergency(EventSpec spec) {
         return spec.getPriority() >= MINIMUM_EMERGENCY_PRIORITY;
     }

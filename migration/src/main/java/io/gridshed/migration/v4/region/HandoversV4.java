@@ -102,16 +102,6 @@ final class HandoversV4 {
         return record.hasReleaseConfirmedMillis() ? Math.min(endMillis, record.getReleaseConfirmedMillis()) : endMillis;
     }
 
-    /** Returns the adopted devices that may still obey an earlier owner at {@code timeMillis}. */
-    static RoaringBitmap findLeasedDevices(RegionDataV4 data, long timeMillis) {
-        return data.header.getAdoptedLeaseEndMillis() <= timeMillis
-                ? new RoaringBitmap()
-                : data.devices.findOwnedDevices(deviceIndex -> data.devices
-                        .findOwnership(deviceIndex)
-                        .filter(ownership -> isLeasedAt(ownership, timeMillis))
-                        .isPresent());
-    }
-
     private static boolean isLeasedAt(Ownership ownership, long timeMillis) {
         return ownership.getHandoversCount() > 0
                 && ownership.getHandoversList().getLast().getLeaseEndMillis() > timeMillis;

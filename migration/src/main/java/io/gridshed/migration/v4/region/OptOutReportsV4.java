@@ -9,14 +9,4 @@ public final class OptOutReportsV4 {
         return Integer.compareUnsigned(counter, committedCounter) > 0
                 || (counter == 0 && committedCounter == 0 && isOptedOut != isCommittedOptedOut);
     }
-
-    /** Returns whether the report would change what {@code state} has for the device. */
-    public static boolean isUncommitted(RegionStateMachineV4 state, int deviceIndex, int counter, boolean isOptedOut) {
-        return isNewer(
-                        counter,
-                        isOptedOut,
-                        state.getRegistry().getOptOutCounter(deviceIndex),
-                        state.isOptedOutLocally(deviceIndex))
-                && state.getRegistry().isOwned(deviceIndex);
-    }
 }

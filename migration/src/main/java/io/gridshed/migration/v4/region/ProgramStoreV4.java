@@ -26,11 +26,6 @@ final class ProgramStoreV4 {
         this.events = events;
     }
 
-    Program getProgram(String name) {
-        StoredProgram stored = programs.get(name);
-        return stored == null ? Program.newBuilder().setName(name).build() : stored.getProgram();
-    }
-
     /** Returns a new map from values of {@link DeviceFieldV4#PROGRAM} to programs. Its default value has no limits. */
     Int2ObjectMap<Program> indexProgramsByValue() {
         Int2ObjectMap<Program> index = new Int2ObjectOpenHashMap<>();
@@ -97,10 +92,6 @@ final class ProgramStoreV4 {
         }
         storeProgram(stored.build());
         startDueSeasons(context);
-    }
-
-    boolean isSeasonDue(long timeMillis) {
-        return programs.values().stream().anyMatch(stored -> isSeasonDue(stored, timeMillis));
     }
 
     void startDueSeasons(EntryContextV4 context) {

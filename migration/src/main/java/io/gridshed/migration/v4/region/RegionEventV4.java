@@ -1,16 +1,12 @@
 package io.gridshed.migration.v4.region;
 
-import io.gridshed.migration.v4.device.BitmapsV4;
-import io.gridshed.migration.v4.proto.ControlLogV4.RoundEntry;
 import io.gridshed.migration.v4.proto.DispatchV4.ControllerState;
 import io.gridshed.migration.v4.proto.DispatchV4.EventDesign;
 import io.gridshed.migration.v4.proto.RegionModelV4.EventPhase;
 import io.gridshed.migration.v4.proto.RegionModelV4.EventSpec;
 import io.gridshed.migration.v4.selection.CandidateTableV4;
-import io.gridshed.migration.v4.selection.EventDesignsV4;
 import io.gridshed.migration.v4.selection.RoundBasisV4;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,10 +29,6 @@ public record RegionEventV4(
         ControllerState controllerState,
         RoaringBitmap assignedDevices,
         RoaringBitmap selectedDevices) {
-
-    /** The longest time for which a device stays curtailed after the last command that it received. */
-    public static final long MAX_LEASE_MILLIS =
-            ControlTimingV4.MIN_LEASE.plus(ControlTimingV4.LEASE_STAGGER).toMillis();
 
     /** Returns an event that has had no round. */
     public static RegionEventV4 createEvent(EventRevisionV4 revision) {
@@ -111,21 +103,6 @@ public record RegionEventV4(
                 .reduce(computeScheduledHardEndMillis(getSpec()), Math::min);
     }
 
-    /** Returns when every lease of a finished event has expired, also on a device that missed all later commands. */
-    public long getLatestLeaseEndMillis() {
-        if (changes.isEmpty()) {
-            return 0;
-        }
-        // The end and a cancel release devices by a change, so no lease began later.
-        long leaseEndMillis = changes.getLast().timeMillis() + MAX_LEASE_MILLIS;
-        return Math.min(
-                leaseEndMillis,
-                revisions.stream()
-                        .mapToLong(revision -> computeScheduledHardEndMillis(revision.spec()))
-                        .max()
-                        .orElseThrow());
-    }
-
     public boolean isCancelledLocally() {
         return revisions.getLast().isCancelledLocally();
     }
@@ -145,81 +122,11 @@ public record RegionEventV4(
         return new RoundBasisV4(table, design, selectedDevices, assigned);
     }
 
-    /** Returns {@code compact} with the sets that it really applied, or nothing unless it was applied at {@code logIndex}. */
-    public Optional<RoundEntry> findListedRound(long logIndex, RoundEntry compact) {
-        return rounds.stream()
-                .map(EventRoundV4::change)
-                .filter(change -> change.logIndex() == logIndex)
-                .findFirst()
-                .map(change -> EventDesignsV4.listSurveys(compact, design, logIndex)
-                        .clearDerivation()
-                        .setAddedDevices(BitmapsV4.encodeBitmap(change.addedDevices()))
-                        .setReleasedDevices(BitmapsV4.encodeBitmap(change.releasedDevices()))
-                        .build());
-    }
-
-    /**
-     * Returns the event as it was after the entry at {@code controlIndex}, or nothing if it did not exist then. The
-     * result has a design and a lead only if a device had been selected. It has no other controller state.
-     */
-    public Optional<RegionEventV4> findAsOf(long controlIndex) {
-        List<EventRevisionV4> earlierRevisions = getPrefix(revisions, EventRevisionV4::logIndex, controlIndex);
-        if (earlierRevisions.isEmpty()) {
-            return Optional.empty();
-        }
-        List<AssignmentChangeV4> earlierChanges = getPrefix(changes, AssignmentChangeV4::logIndex, controlIndex);
-        RoaringBitmap assigned = assignedDevices;
-        RoaringBitmap selected = selectedDevices;
-        if (earlierChanges.size() < changes.size()) {
-            assigned = new RoaringBitmap();
-            selected = new RoaringBitmap();
-            for (AssignmentChangeV4 change : earlierChanges) {
-                assigned.or(change.addedDevices());
-                assigned.andNot(change.releasedDevices());
-                selected.or(change.addedDevices());
-            }
-        }
-        return Optional.of(new RegionEventV4(
-                earlierRevisions,
-                getPrefix(rounds, round -> round.change().logIndex(), controlIndex),
-                earlierChanges,
-                selected.isEmpty() ? EventDesign.getDefaultInstance() : EventDesignsV4.getAsOf(design, controlIndex),
-                ControllerState.newBuilder()
-                        .setLeadMillis(selected.isEmpty() ? 0 : getLeadMillis(controlIndex))
-                        .setLeadLogIndex(controllerState.getLeadLogIndex())
-                        .setEarlierLeadMillis(controllerState.getEarlierLeadMillis())
-                        .build(),
-                assigned,
-                selected));
-    }
-
-    /**
-     * Returns when the curtailment that this event gave a device at {@code logIndex} expires. This is an upper bound if
-     * the device's program has a duration limit, or if renewals were suspended.
-     */
-    public long getExpiryMillis(int deviceIndex, long logIndex) {
-        EventRevisionV4 revision =
-                revisions.get(Math.max(0, countUpTo(revisions, EventRevisionV4::logIndex, logIndex) - 1));
-        int changeCount = countUpTo(changes, AssignmentChangeV4::logIndex, logIndex);
-        long leaseStartMillis = changeCount == 0
-                ? revision.timeMillis()
-                : Math.max(revision.timeMillis(), changes.get(changeCount - 1).timeMillis());
-        EventSpec spec = revision.spec();
-        return Math.min(
-                DeviceOffsetsV4.getLeaseEndMillis(spec.getEventId(), deviceIndex, leaseStartMillis),
-                DeviceOffsetsV4.getRestoreMillis(
-                        spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis()));
-    }
-
     /** Returns how long before the start the selected devices were to begin, as of {@code logIndex}. */
     long getLeadMillis(long logIndex) {
         return logIndex < controllerState.getLeadLogIndex()
                 ? controllerState.getEarlierLeadMillis()
                 : controllerState.getLeadMillis();
-    }
-
-    private static <T> List<T> getPrefix(List<T> elements, ToLongFunction<T> getLogIndex, long controlIndex) {
-        return elements.subList(0, countUpTo(elements, getLogIndex, controlIndex));
     }
 
     /** Returns, by binary search, the number of elements whose log index is at most {@code controlIndex}. */

@@ -1,14 +1,10 @@
 package io.gridshed.migration.v4.region;
 
 import static com.google.common.base.Preconditions.checkState;
-import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.gridshed.migration.v4.device.BitmapsV4;
-import io.gridshed.migration.v4.device.DeviceFieldV4;
 import io.gridshed.migration.v4.device.DeviceRegistryV4;
 import io.gridshed.migration.v4.device.DeviceTableV4;
 import io.gridshed.migration.v4.device.DeviceTableViewV4;
@@ -17,57 +13,27 @@ import io.gridshed.migration.v4.proto.ControlLogV4.AdvanceTimeEntry;
 import io.gridshed.migration.v4.proto.ControlLogV4.ControlEntry;
 import io.gridshed.migration.v4.proto.ControlLogV4.RoundEntry;
 import io.gridshed.migration.v4.proto.RegionModelV4.ControlResult;
-import io.gridshed.migration.v4.proto.RegionModelV4.EarlierResults;
-import io.gridshed.migration.v4.proto.RegionModelV4.EventScope;
-import io.gridshed.migration.v4.proto.RegionModelV4.EventSpec;
 import io.gridshed.migration.v4.proto.RegionModelV4.LocalAction;
-import io.gridshed.migration.v4.proto.RegionModelV4.LocalAuditRecord;
 import io.gridshed.migration.v4.proto.RegionModelV4.LocalCancel;
-import io.gridshed.migration.v4.proto.RegionModelV4.Program;
 import io.gridshed.migration.v4.proto.RegionModelV4.Rejection;
-import io.gridshed.migration.v4.proto.RegionModelV4.Restriction;
-import io.gridshed.migration.v4.proto.RegionSnapshotV4.LogGap;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.RegionHeader;
-import io.gridshed.migration.v4.proto.RegionSnapshotV4.ShadowKind;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.SnapshotPart;
-import io.gridshed.migration.v4.region.RestrictionStoreV4.ActiveRestriction;
-import io.gridshed.migration.v4.selection.CandidateTableV4;
-import io.gridshed.migration.v4.selection.RoundBasisV4;
 import io.gridshed.migration.v4.selection.RoundMismatchExceptionV4;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.roaringbitmap.RoaringBitmap;
 
-/**
- * Derives a region's control state from its committed log.
- *
- * <p>One thread calls {@link #applyEntry}, {@link #captureSnapshot} and {@link #restoreSnapshot}. Any thread may call
- * the other methods. Returned bitmaps must not be modified unless they are documented as new.
- */
-public final class RegionStateMachineV4 implements RegionStateV4 {
+/** Derives a region's control state from its committed log. Returned bitmaps must not be modified. */
+public final class RegionStateMachineV4 {
     private static final StoredFormatV4 ENTRY_FORMAT = new StoredFormatV4("control entry", 1, 4);
 
     private volatile RegionDataV4 data = new RegionDataV4();
     private final DeviceRegistryV4 registry = new DeviceTableViewV4(() -> data.devices);
-    private final ShadowTableV4 shadows = new ShadowViewV4(() -> data);
-    private final List<RegionListenerV4> listeners = new CopyOnWriteArrayList<>();
     private volatile ListedRoundSourceV4 listedRoundSource = (_, _) -> Optional.empty();
 
-    /** Starts an entry of the current format. */
-    public static ControlEntry.Builder createEntry(long timeMillis) {
-        return ControlEntry.newBuilder()
-                .setFormatVersion(ENTRY_FORMAT.currentVersion())
-                .setTimeMillis(timeMillis);
-    }
-
     /**
-     * Applies the committed entry at {@code logIndex}, then notifies the listeners.
+     * Applies the committed entry at {@code logIndex}.
      *
      * @throws IllegalStateException if the index does not advance or the entry has another format. The node must stop,
      *     since skipping an entry that other nodes apply would make it diverge.
@@ -77,9 +43,8 @@ public final class RegionStateMachineV4 implements RegionStateV4 {
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
         ControlResult result = checkAndApply(logIndex, entry);
         data.restrictions.refreshIndexes();
-        ImmutableList<RegionEventV4> changedEvents = data.events.publishEvents();
+        data.events.publishEvents();
         data.header = data.header.toBuilder().setAppliedIndex(logIndex).build();
-        notifyListeners(data.shadows.drainChangedDevices(), changedEvents);
         return result;
     }
 
@@ -91,56 +56,6 @@ public final class RegionStateMachineV4 implements RegionStateV4 {
     /** Replaces the state, or throws and changes nothing. */
     public void restoreSnapshot(Iterator<SnapshotPart> parts) {
         data = RegionDataV4.restoreParts(parts);
-        notifyListeners(RoaringBitmap.bitmapOfRange(0, registry.getDeviceCount()), getEvents());
-    }
-
-    /**
-     * Turns the state of a backup into that of a new cell, which has no identifier or epoch and dispatches nothing until
-     * it has been rebuilt. Unfinished events are cancelled as of the backup, because their later rounds are lost.
-     *
-     * @param logIndex above the backup's last index. The new log continues after it.
-     */
-    public void detachFromCell(long logIndex) {
-        detachFromCell(logIndex, getLoggedTimeMillis());
-    }
-
-    /** @param backupMillis a time up to which the backup has every entry */
-    public void detachFromCell(long logIndex, long backupMillis) {
-        detachWithGap(logIndex, Math.max(backupMillis, getLoggedTimeMillis()), List.of());
-    }
-
-    /**
-     * Detaches the backup of a cell that no device has reached since its start at {@code startMillis}. That may be a copy
-     * of disks, whose later entries say nothing about the lost cell, unless the center has sent it an event.
-     */
-    public void detachFromUnreachedCell(long logIndex, long backupMillis, long startMillis) {
-        if (getEvents().stream().anyMatch(event -> event.revisions().getFirst().timeMillis() >= startMillis)) {
-            detachFromCell(logIndex, backupMillis);
-            return;
-        }
-        long copyMillis = BackdatedCancelV4.findLastEntryMillis(getEvents(), startMillis);
-        var cancel = new BackdatedCancelV4(data, copyMillis);
-        detachWithGap(logIndex, copyMillis, cancel.getEventIds());
-        cancel.stageRevisions(logIndex);
-        data.events.publishEvents();
-    }
-
-    private void detachWithGap(long logIndex, long gapStartMillis, List<String> eventIds) {
-        data.header = data.header.toBuilder()
-                .addLogGaps(LogGap.newBuilder()
-                        .setPrecedingLogIndex(logIndex - 1)
-                        .setStartMillis(gapStartMillis)
-                        .setDeviceCount(registry.getDeviceCount()))
-                .build();
-        LocalAction cancel =
-                createCancelOfAllEvents(logIndex, "restore", "The cell was restored from a backup", eventIds);
-        clearCellIdentity();
-        if (!data.events.getUnfinishedEvents().isEmpty() || !eventIds.isEmpty()) {
-            ControlResult result = applyEntry(
-                    logIndex,
-                    createEntry(getLoggedTimeMillis()).setLocalAction(cancel).build());
-            checkState(result.getRejection() == Rejection.REJECTION_NONE, "Cannot cancel: %s", result.getDetail());
-        }
     }
 
     private ControlResult resetTime(EntryContextV4 context, ControlEntry entry) {
@@ -184,143 +99,32 @@ public final class RegionStateMachineV4 implements RegionStateV4 {
                 .build();
     }
 
-    /** Returns whether an {@code AdvanceTimeEntry} at {@code timeMillis} would change anything. */
-    public boolean isWorkDue(long timeMillis) {
-        return isWorkDue(timeMillis, /* isTimeUnconfirmed= */ false);
-    }
-
-    /** @param isTimeUnconfirmed as in {@code AdvanceTimeEntry} */
-    public boolean isWorkDue(long timeMillis, boolean isTimeUnconfirmed) {
-        RegionDataV4 currentData = data;
-        return (!isTimeUnconfirmed
-                        && (currentData.restrictions.isEndDue(timeMillis)
-                                || currentData.programs.isSeasonDue(timeMillis)))
-                || currentData.events.getUnfinishedEvents().stream()
-                        .anyMatch(tracked -> EventLifecycleV4.isWorkDue(tracked, timeMillis));
-    }
-
-    @Override
     public DeviceRegistryV4 getRegistry() {
         return registry;
     }
 
-    @Override
-    public ShadowTableV4 getShadows() {
-        return shadows;
-    }
-
-    @Override
     public long getAppliedIndex() {
         return data.header.getAppliedIndex();
     }
 
-    @Override
     public long getLoggedTimeMillis() {
         return data.header.getLoggedTimeMillis();
     }
 
-    @Override
     public long getEpoch() {
         return data.header.getEpoch();
     }
 
-    @Override
-    public boolean isDispatchEnabled() {
-        RegionHeader header = data.header;
-        return header.getEpoch() > 0 && !header.getIsRebuilding();
-    }
-
-    @Override
-    public Duration getSendWindow() {
-        return data.header.getIsSendWindowLong() ? ControlTimingV4.LONG_SEND_WINDOW : ControlTimingV4.SEND_WINDOW;
-    }
-
-    @Override
     public ImmutableList<RegionEventV4> getEvents() {
         return data.events.getEvents();
     }
 
-    @Override
     public Optional<RegionEventV4> findEvent(String eventId) {
         return data.events.findEvent(eventId).map(TrackedEventV4::event);
     }
 
-    @Override
     public EventUsageV4 getUsage(String eventId) {
         return data.events.findEvent(eventId).map(TrackedEventV4::usage).orElse(EventUsageV4.NONE);
-    }
-
-    @Override
-    public Map<String, RoaringBitmap> findUnstartedAdoptedDevices(long timeMillis) {
-        return AdoptedUsageApplierV4.findUnstartedDevices(data, timeMillis);
-    }
-
-    @Override
-    public RoaringBitmap findAdoptedCharges(String eventId) {
-        return data.adoptedCharges.findChargedDevices(eventId);
-    }
-
-    @Override
-    public RoaringBitmap findUnconfirmedReleases(long timeMillis) {
-        return RoaringBitmap.or(
-                RestPeriodsV4.findUnconfirmedDevices(data, timeMillis),
-                HandoversV4.findLeasedDevices(data, timeMillis));
-    }
-
-    @Override
-    public RoaringBitmap findDevicesInScope(EventScope scope, RoaringBitmap excluded) {
-        return ScopeFilterV4.findDevices(scope, data.devices, excluded);
-    }
-
-    @Override
-    public RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis) {
-        return new EligibilityV4(data, spec, timeMillis, EligibilityV4.Rules.HANDOVER).filterDevices(candidates);
-    }
-
-    @Override
-    public RoaringBitmap findBusyDevices(String eventId, RoaringBitmap candidates, long timeMillis, long beginMillis) {
-        return EligibilityV4.findBusyDevices(data, eventId, candidates, timeMillis, beginMillis);
-    }
-
-    @Override
-    public SortedMap<Long, RoaringBitmap> getLimitCohorts(String eventId) {
-        return data.events.findEvent(eventId).map(TrackedEventV4::limitCohorts).orElse(ImmutableSortedMap.of());
-    }
-
-    @Override
-    public CandidateTableV4 getCandidateTable() {
-        return data.candidates.getTable();
-    }
-
-    @Override
-    public CandidateTableV4.Staleness compareCandidateBlock(int blockIndex, long timeMillis) {
-        return new CandidateIndexerV4(data, blockIndex, timeMillis, /* shouldScanRegistry= */ true)
-                .compareWith(getCandidateTable());
-    }
-
-    @Override
-    public Program getProgram(String name) {
-        return data.programs.getProgram(name);
-    }
-
-    @Override
-    public int getListedResultVersion(String eventId) {
-        return data.header.getListedResultVersionsOrDefault(eventId, 0);
-    }
-
-    @Override
-    public EarlierResults getEarlierResults() {
-        return data.header.getEarlierResults();
-    }
-
-    @Override
-    public List<LogGap> getLogGaps() {
-        return data.header.getLogGapsList();
-    }
-
-    @Override
-    public void addListener(RegionListenerV4 listener) {
-        listeners.add(listener);
     }
 
     /** Lets this replica pass a round before format version 4, whose proposer may have had a wrong state. */
@@ -328,102 +132,8 @@ public final class RegionStateMachineV4 implements RegionStateV4 {
         listedRoundSource = source;
     }
 
-    /** Returns what {@code compact} is derived from, if it is its event's next round and its table is kept. */
-    public Optional<RoundBasisV4> findRoundBasis(RoundEntry compact) {
-        return findEvent(compact.getEventId())
-                .filter(event -> event.getRoundNumber() == compact.getPreviousRoundNumber())
-                .flatMap(event -> data.candidates
-                        .findTable(compact.getDerivation().getTableLogIndex())
-                        .map(event::createRoundBasis));
-    }
-
     public RegionHeader getHeader() {
         return data.header;
-    }
-
-    public boolean isTokenRevoked(String tokenId) {
-        return data.revokedTokenIds.contains(tokenId);
-    }
-
-    /** Returns a new bitmap. */
-    public RoaringBitmap findOwnedDevices() {
-        return data.devices.findOwnedDevices(_ -> true);
-    }
-
-    public RoaringBitmap getExemptDevices() {
-        return data.restrictions.getExemptDevices();
-    }
-
-    /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
-    public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
-        RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
-        optedOut.or(BitmapsV4.filterBitmap(
-                devices, deviceIndex -> isOptedOutLocally(deviceIndex) && registry.isOwned(deviceIndex)));
-        return optedOut;
-    }
-
-    public boolean isOptedOutLocally(int deviceIndex) {
-        return data.devices.getValue(DeviceFieldV4.IS_OPTED_OUT_LOCALLY, deviceIndex) != 0;
-    }
-
-    /** Returns the devices that a restriction covers, or nothing if it is unknown, removed or past its end. */
-    public Optional<RoaringBitmap> findRestrictedDevices(String restrictionId) {
-        return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
-    }
-
-    /** Returns a new bitmap of the {@code candidates} that any restriction covers. */
-    public RoaringBitmap filterRestrictedDevices(RoaringBitmap candidates) {
-        var devices = new RoaringBitmap();
-        data.restrictions
-                .streamRestrictions(candidates)
-                .forEach(active -> devices.or(RoaringBitmap.and(active.devices(), candidates)));
-        return devices;
-    }
-
-    /** Streams the restrictions in force by identifier, with their homes but without their devices. */
-    public Stream<Restriction> streamRestrictions() {
-        return data.restrictions.getRestrictions().stream().map(ActiveRestriction::restriction);
-    }
-
-    /** Returns {@code deviceIds}, followed by their other spellings that name an owned device. */
-    public List<String> listDeviceSpellings(List<String> deviceIds) {
-        return data.devices.listDeviceSpellings(deviceIds);
-    }
-
-    /** Returns {@code homeIds}, followed by their other spellings that an owned device has. */
-    public List<String> listHomeSpellings(List<String> homeIds) {
-        return data.devices.listHomeSpellings(homeIds);
-    }
-
-    /** Returns a new bitmap of the owned devices of these homes. */
-    public RoaringBitmap findHomeDevices(List<String> homeIds) {
-        return data.devices.findDevicesByName(DeviceFieldV4.HOME, homeIds);
-    }
-
-    /** Returns the restrictions that cover a device, without their lists of devices and homes. */
-    public ImmutableList<Restriction> findRestrictions(int deviceIndex) {
-        return data.restrictions
-                .streamRestrictions(RoaringBitmap.bitmapOf(deviceIndex))
-                .map(ActiveRestriction::getSummary)
-                .collect(toImmutableList());
-    }
-
-    /** Returns whether the device's state is still the release of its first enrollment. */
-    public boolean isNeverCommanded(int deviceIndex) {
-        return data.shadows.getShadow(deviceIndex).getKind() == ShadowKind.SHADOW_KIND_ENROLLMENT;
-    }
-
-    public long getLastAuditSequence() {
-        return data.auditLog.getLastSequence();
-    }
-
-    /** Returns up to {@code maxCount} records of the region's own audit log, oldest first. */
-    public ImmutableList<LocalAuditRecord> getAuditRecords(long afterSequence, int maxCount) {
-        return data.auditLog.getRecords(afterSequence, maxCount);
-    }
-
-    public Optional<LocalAuditRecord> findAuditRecord(String requestId) {
-        return data.auditLog.findRecord(requestId);
     }
 
     private ControlResult checkAndApply(long logIndex, ControlEntry entry) {
@@ -509,15 +219,6 @@ public final class RegionStateMachineV4 implements RegionStateV4 {
         data.events
                 .getUnfinishedEvents()
                 .forEach(tracked -> lifecycle.advanceEvent(tracked, advance.getIsElapsedTimeInDoubt()));
-    }
-
-    private void notifyListeners(RoaringBitmap changedDevices, List<RegionEventV4> changedEvents) {
-        for (RegionListenerV4 listener : listeners) {
-            if (!changedDevices.isEmpty()) {
-                listener.handleShadowChange(changedDevices);
-            }
-            changedEvents.forEach(listener::handleEventChange);
-        }
     }
 
     /** Returns this state as the first entry of format version 4 finds it, which is a copy if there has been none. */

@@ -10,20 +10,12 @@ import java.util.stream.Stream;
  * only the first and the newest, since complete lists would be quadratic in the number of replacements.
  */
 public final class ReplacedEventIdsV4 {
-    private static final int MAX_LISTED_COUNT = 16;
 
     private ReplacedEventIdsV4() {}
 
     /** @param number from 1 */
     public static String formatEventId(String firstId, int number) {
         return number == 1 ? firstId : firstId + "-" + number;
-    }
-
-    /** Returns those of {@code eventIds} that a record lists. The others are its {@code omitted_replaced_count}. */
-    public static List<String> selectListedIds(List<String> eventIds) {
-        int omittedCount = Math.max(0, eventIds.size() - MAX_LISTED_COUNT);
-        return Stream.concat(eventIds.stream().limit(1), eventIds.stream().skip(1L + omittedCount))
-                .toList();
     }
 
     /** Returns all replaced identifiers, oldest first. */

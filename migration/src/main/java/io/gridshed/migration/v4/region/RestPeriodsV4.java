@@ -4,8 +4,6 @@ import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.device.DeviceFieldV4;
 import io.gridshed.migration.v4.device.DeviceTableV4;
 import io.gridshed.migration.v4.proto.ControlLogV4.UsageWaiverEntry;
-import io.gridshed.migration.v4.proto.RegionModelV4.Program;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -35,18 +33,6 @@ final class RestPeriodsV4 {
             devices.setValue(DeviceFieldV4.LAST_RELEASE_SECONDS, deviceIndex, (int) Math.ceilDiv(releaseMillis, 1000));
             devices.setValue(DeviceFieldV4.REST_DELAY_SECONDS, deviceIndex, 0);
         }
-    }
-
-    /** Returns the devices of programs with a rest whose release is unconfirmed, and may not be in effect at {@code timeMillis}. */
-    static RoaringBitmap findUnconfirmedDevices(RegionDataV4 data, long timeMillis) {
-        Int2ObjectMap<Program> programs = data.programs.indexProgramsByValue();
-        programs.values().removeIf(program -> program.getMinRestMillis() == 0);
-        return programs.isEmpty()
-                ? new RoaringBitmap()
-                : data.devices.findOwnedDevices(deviceIndex ->
-                        data.devices.getValue(DeviceFieldV4.REST_DELAY_SECONDS, deviceIndex) == MAX_DELAY_SECONDS
-                                && getStartMillis(data.devices, deviceIndex) > timeMillis
-                                && programs.containsKey(data.devices.getValue(DeviceFieldV4.PROGRAM, deviceIndex)));
     }
 
     /** Begins the rest of the entry's returned devices, unless they have had a command since their confirmation. */

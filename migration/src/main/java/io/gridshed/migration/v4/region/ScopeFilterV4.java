@@ -1,6 +1,5 @@
 package io.gridshed.migration.v4.region;
 
-import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.device.DeviceFieldV4;
 import io.gridshed.migration.v4.device.DeviceTableV4;
 import io.gridshed.migration.v4.proto.RegionModelV4.EventScope;
@@ -22,20 +21,6 @@ final class ScopeFilterV4 {
         var deviceTypes = new RoaringBitmap();
         scope.getDeviceTypesList().forEach(deviceType -> deviceTypes.add(deviceType.intValue()));
         return requireValues(filter, devices, DeviceFieldV4.DEVICE_TYPE, deviceTypes);
-    }
-
-    /** Returns the devices in {@code scope} that are not {@code excluded}. It visits only those of its labels. */
-    static RoaringBitmap findDevices(EventScope scope, DeviceTableV4 devices, RoaringBitmap excluded) {
-        RoaringBitmap labelled = RoaringBitmap.bitmapOfRange(0, devices.getPublishedCount());
-        if (scope.getFeedersCount() > 0) {
-            labelled.and(devices.findLabelledDevices(DeviceFieldV4.FEEDER, scope.getFeedersList()));
-        } else if (scope.getSubstationsCount() > 0) {
-            labelled.and(devices.findLabelledDevices(DeviceFieldV4.SUBSTATION, scope.getSubstationsList()));
-        }
-        labelled.andNot(excluded);
-        return scope.equals(EventScope.getDefaultInstance())
-                ? labelled
-                : BitmapsV4.filterBitmap(labelled, createFilter(scope, devices));
     }
 
     private static IntPredicate requireNames(

@@ -5,58 +5,29 @@ import static com.google.common.base.Preconditions.checkState;
 import io.gridshed.migration.v4.device.BitmapsV4;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.Shadow;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.ShadowGroup;
-import io.gridshed.migration.v4.proto.RegionSnapshotV4.ShadowKind;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4.SnapshotPart;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One reference per device to an immutable {@link Shadow}, which all devices changed by the same decision share.
- *
- * <p>The apply thread writes; any thread reads without locks. One reference store changes a device's whole state.
  */
 final class ShadowStoreV4 {
-    private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Shadow[].class);
 
-    private volatile Shadow[] shadows = new Shadow[0];
-
-    /** Each device's release before its last curtailment. No entry depends on it, and a snapshot lacks it. */
-    private volatile @Nullable Shadow[] precedingReleases = new Shadow[0];
-
-    private RoaringBitmap changedDevices = new RoaringBitmap();
+    private Shadow[] shadows = new Shadow[0];
 
     Shadow getShadow(int deviceIndex) {
-        return (Shadow) ELEMENT.getAcquire(shadows, deviceIndex);
+        return shadows[deviceIndex];
     }
 
-    /**
-     * Returns the shadow that a device which has applied {@code appliedIndex} needs next. That is its present one, unless
-     * that is a ramp and the device has missed the release of an earlier curtailment, to which it could apply the ramp.
-     */
-    Shadow getNextShadow(int deviceIndex, long appliedIndex) {
-        Shadow shadow = getShadow(deviceIndex);
-        if (shadow.getKind() != ShadowKind.SHADOW_KIND_RAMP || appliedIndex <= 0) {
-            return shadow;
-        }
-        Shadow release = (Shadow) ELEMENT.getAcquire(precedingReleases, deviceIndex);
-        return release != null && release.getEpoch() == shadow.getEpoch() && appliedIndex < release.getIndex()
-                ? release
-                : shadow;
-    }
-
-    /** Sets a device's shadow without reporting it as changed. */
     void setShadow(int deviceIndex, Shadow shadow) {
         if (deviceIndex >= shadows.length) {
-            precedingReleases = Arrays.copyOf(precedingReleases, deviceIndex + deviceIndex / 4 + 1024);
-            shadows = Arrays.copyOf(shadows, precedingReleases.length);
+            shadows = Arrays.copyOf(shadows, deviceIndex + deviceIndex / 4 + 1024);
         }
         Shadow previous = shadows[deviceIndex];
         // A second write by one entry would give two different states the same sequence number.
@@ -65,24 +36,17 @@ final class ShadowStoreV4 {
                 "deviceIndex=%s already has a state with an index of at least index=%s",
                 deviceIndex,
                 shadow.getIndex());
-        if (previous != null
-                && previous.getKind() != ShadowKind.SHADOW_KIND_CURTAILMENT
-                && shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT) {
-            ELEMENT.setRelease(precedingReleases, deviceIndex, previous);
-        }
-        ELEMENT.setRelease(shadows, deviceIndex, shadow);
+        shadows[deviceIndex] = shadow;
     }
 
     /** Gives {@code devices} one new command. */
     void commandDevices(RoaringBitmap devices, Shadow shadow) {
         devices.forEach((int deviceIndex) -> setShadow(deviceIndex, shadow));
-        changedDevices.or(devices);
     }
 
     /** Gives each of {@code devices} a new command, derived from its present shadow. */
     void reissueCommands(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
         renewShadows(devices, deriveShadow);
-        changedDevices.or(devices);
     }
 
     /** Replaces shadows without reporting a change. {@code deriveShadow} is called once per distinct shadow. */
@@ -92,13 +56,6 @@ final class ShadowStoreV4 {
             int deviceIndex = iterator.next();
             setShadow(deviceIndex, replacements.computeIfAbsent(getShadow(deviceIndex), deriveShadow));
         }
-    }
-
-    /** Returns the devices that were given a new command since the last call. */
-    RoaringBitmap drainChangedDevices() {
-        RoaringBitmap drained = changedDevices;
-        changedDevices = new RoaringBitmap();
-        return drained;
     }
 
     /** Copies the references now, and groups them when the stream is consumed. */

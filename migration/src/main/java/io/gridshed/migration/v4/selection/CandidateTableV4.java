@@ -20,22 +20,9 @@ public record CandidateTableV4(
     public static final CandidateTableV4 EMPTY =
             new CandidateTableV4(0, PresenceV4.NONE, DeviceSetsV4.createEmpty(), ImmutableList.of());
 
-    /**
-     * How far one block lags the state.
-     *
-     * @param registryCount the cells and eligibilities that differ
-     * @param setCount the devices that differ in one of the {@link DeviceSetsV4}
-     */
-    public record Staleness(int registryCount, int setCount) {}
-
     /** Returns no bytes for a block that was never indexed. */
     public ByteString getCellBlock(int blockIndex) {
         return blockIndex < cellBlocks.size() ? cellBlocks.get(blockIndex) : ByteString.EMPTY;
-    }
-
-    /** Returns the number of devices that have a cell. */
-    int getDeviceCount() {
-        return cellBlocks.stream().mapToInt(ByteString::size).sum() / Character.BYTES;
     }
 
     /** Returns a new bitmap of the candidates for an event of the whole region. */

@@ -44,13 +44,4 @@ public record DeviceSetsV4(
                         replacement.toList().get(i)))
                 .toList());
     }
-
-    /** Returns a new bitmap of the devices that {@link #replaceRange} would add to a set or remove from one. */
-    public RoaringBitmap findDifferences(RoaringBitmap range, DeviceSetsV4 replacement) {
-        return RoaringBitmap.or(IntStream.range(0, SET_COUNT)
-                .mapToObj(i -> RoaringBitmap.xor(
-                        RoaringBitmap.and(toList().get(i), range),
-                        replacement.toList().get(i)))
-                .iterator());
-    }
 }

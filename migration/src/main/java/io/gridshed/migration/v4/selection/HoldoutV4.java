@@ -12,7 +12,6 @@ import org.roaringbitmap.RoaringBitmap;
  * @param emergencyDevices the subset that no event may select
  */
 public record HoldoutV4(RoaringBitmap minimumDevices, RoaringBitmap emergencyDevices) {
-    public static final HoldoutV4 NONE = new HoldoutV4(new RoaringBitmap(), new RoaringBitmap());
 
     /** Returns the union of the holdouts of all surveys of {@code design}. */
     public static HoldoutV4 fromDesign(EventDesign design) {

@@ -1,18 +1,9 @@
 package io.gridshed.migration.v4.selection;
 
-import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntFunction;
-import org.roaringbitmap.BatchIterator;
-import org.roaringbitmap.BitSetUtil;
-import org.roaringbitmap.RoaringBitmap;
-
 /** A pseudo-random order of all device indexes: ascending by a hash of the key and the index. */
 public record KeyedOrderV4(long key) {
     /** Logged rounds depend on {@link #getRank}. Another hash needs another version, and this one must stay. */
     static final int HASH_VERSION = 1;
-
-    private static final int BATCH_SIZE = 256;
 
     /** Returns the order of an event's additions and releases. It is independent of other uses of {@code orderKey}. */
     public static KeyedOrderV4 fromOrderKey(long orderKey) {
@@ -22,62 +13,6 @@ public record KeyedOrderV4(long key) {
     /** Returns a value that is uniform over the non-negative longs. */
     long getRank(int deviceIndex) {
         return mixBits(key + deviceIndex) >>> 1;
-    }
-
-    /** Returns a new bitmap of the first {@code count} of {@code devices}, or all if there are fewer. */
-    public RoaringBitmap takeFirst(RoaringBitmap devices, int count) {
-        return takeFirstOfEach(_ -> devices, new int[] {count});
-    }
-
-    /** Returns a new bitmap with the first {@code counts[i]} devices of each group {@code i}. The groups are disjoint. */
-    public RoaringBitmap takeFirstOfEach(IntFunction<RoaringBitmap> getGroup, int[] counts) {
-        var takenWords = new long[0];
-        for (int i = 0; i < counts.length; i++) {
-            RoaringBitmap group = counts[i] == 0 ? new RoaringBitmap() : getGroup.apply(i);
-            if (!group.isEmpty()) {
-                takenWords = Longs.ensureCapacity(takenWords, group.last() / Long.SIZE + 1, BATCH_SIZE);
-                markFirst(group, Math.min(counts[i], group.getCardinality()), takenWords);
-            }
-        }
-        return BitSetUtil.bitmapOf(takenWords);
-    }
-
-    /** Sorts only the ranks within five standard deviations of the expected boundary, and widens that range if it must. */
-    private void markFirst(RoaringBitmap devices, int count, long[] takenWords) {
-        double ranksPerDevice = 0x1p63 / devices.getCardinality();
-        var batch = new int[BATCH_SIZE];
-        for (double margin = 5 * Math.sqrt(count); ; margin *= 2) {
-            long lowRank = (long) (Math.max(0, count - margin) * ranksPerDevice);
-            long highRank = (long) ((count + margin) * ranksPerDevice);
-            var between = new IntArrayList();
-            int missingCount = count;
-            for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
-                missingCount -= markBatch(batch, iterator.nextBatch(batch), lowRank, highRank, takenWords, between);
-            }
-            if (missingCount >= 0 && missingCount <= between.size()) {
-                between.unstableSort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
-                between.intStream().limit(missingCount).forEach(index -> takenWords[index / Long.SIZE] |= 1L << index);
-                return;
-            }
-            devices.forEach((int index) -> takenWords[index / Long.SIZE] &= ~(1L << index));
-        }
-    }
-
-    /** Marks and counts the devices below {@code lowRank}, and adds those from there to {@code highRank} to {@code between}. */
-    private int markBatch(
-            int[] batch, int deviceCount, long lowRank, long highRank, long[] takenWords, IntArrayList between) {
-        int belowCount = 0;
-        for (int i = 0; i < deviceCount; i++) {
-            int deviceIndex = batch[i];
-            long offset = getRank(deviceIndex) - lowRank;
-            if (Long.compareUnsigned(offset, highRank - lowRank) <= 0) {
-                between.add(deviceIndex);
-            }
-            // A branch on the sign of a random offset would be mispredicted.
-            takenWords[deviceIndex >>> 6] |= (offset >>> 63) << deviceIndex;
-            belowCount += (int) (offset >>> 63);
-        }
-        return belowCount;
     }
 
     /** The finalizer of MurmurHash3. It is written out so that no library upgrade can change a logged round. */

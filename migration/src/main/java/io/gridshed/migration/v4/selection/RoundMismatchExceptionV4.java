@@ -4,7 +4,6 @@ import io.gridshed.migration.v4.proto.ControlLogV4.RoundEntry;
 
 /** This node derives other sets from a compact round than its proposer planned, so the state of one of them is wrong. */
 public final class RoundMismatchExceptionV4 extends IllegalStateException {
-    private static final long serialVersionUID = 1;
 
     private final int derivedChecksum;
 
@@ -16,9 +15,5 @@ public final class RoundMismatchExceptionV4 extends IllegalStateException {
                 + ". Its state differs from the proposer's: see \"A node stops at a round's checksum\" in"
                 + " docs/runbooks.md");
         this.derivedChecksum = derivedChecksum;
-    }
-
-    public int getDerivedChecksum() {
-        return derivedChecksum;
     }
 }

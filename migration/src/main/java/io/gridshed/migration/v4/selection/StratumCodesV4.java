@@ -95,13 +95,6 @@ public final class StratumCodesV4 {
         return candidates;
     }
 
-    /** Returns how many of {@code devices}, which must be candidates, are in each stratum that has a code. */
-    public int[] countMembers(RoaringBitmap devices) {
-        var countsByCode = new int[getMaxCode() + 1];
-        devices.forEach((int deviceIndex) -> countsByCode[getCode(deviceIndex)]++);
-        return Arrays.copyOfRange(countsByCode, 1, countsByCode.length);
-    }
-
     /** Returns the highest code that a candidate can have. */
     int getMaxCode() {
         return Math.min(stratumCount, MAX_STRATUM_COUNT);

@@ -34,21 +34,8 @@ public final class SurveyCellsV4 {
         return classIndex * CELLS_PER_CLASS + usageLevel * LEVEL_COUNT + sizeLevel;
     }
 
-    public static int getClassIndex(int cell) {
-        return cell / CELLS_PER_CLASS;
-    }
-
-    public static int getUsageLevel(int cell) {
-        return cell % CELLS_PER_CLASS / LEVEL_COUNT;
-    }
-
     public static int getSizeLevel(int cell) {
         return cell % LEVEL_COUNT;
-    }
-
-    /** Returns the cell with the same class and size level, and usage level 0. */
-    public static int clearUsageLevel(int cell) {
-        return toCell(getClassIndex(cell), 0, getSizeLevel(cell));
     }
 
     /** Returns a level that rises by 4 for each doubling of {@code ratedWatts}, from 16 W. */
