@@ -4,8 +4,10 @@
 After each fault the sealed events must give the same answers, and the replicas must have equal records.
 Usage: EVENT_COUNT=200 sealed_events.py LAUNCHER
 """
+import contextlib
 import io
 import os
+import re
 import subprocess
 import sys
 import time
@@ -42,6 +44,13 @@ def finish_event(cluster: Cluster, index: int) -> None:
     time.sleep(0.5)
     for action in ("cancel", "results"):
         send_until_answered(cluster, "POST", f"/v1/events/e{index}/{action}", {}, key=f"{action}-{index}")
+
+
+def are_events_sealed(cluster: Cluster) -> bool:
+    with contextlib.closing(cluster.open_connection("north-1", timeout_s=60)) as connection:
+        connection.request("GET", "/metrics", headers={"Authorization": "Bearer " + cluster.token})
+        metrics = connection.getresponse().read().decode()
+    return bool(re.search(r"^gridshed_region_unsealed_events\S* 0(\.0)?$", metrics, re.MULTILINE))
 
 
 def read_answers(cluster: Cluster) -> dict[str, Any]:
@@ -84,6 +93,7 @@ def test_sealed_events(cluster: Cluster) -> None:
     require_condition(wait_until(is_fleet_online, TIMEOUT_S), "The fleet did not connect")
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda index: finish_event(cluster, index), range(EVENT_COUNT)))
+    require_condition(wait_until(lambda: are_events_sealed(cluster), TIMEOUT_S), "An event is not sealed")
     expected = read_answers(cluster)
     require_condition(any(expected[f"north-1 d{index}"] for index in range(0, DEVICE_COUNT, 100)), "No device was commanded")
     cluster.kill_node("fleet")

@@ -9,7 +9,7 @@ import java.util.List;
 /** Chooses the finished events that no round or measurement reads any more. */
 public final class SealPlanner {
     /** Bounds the time for which one entry occupies the apply thread, unless a single event exceeds it. */
-    private static final int MAX_ENTRY_DEVICE_COUNT = 100_000;
+    private static final int MAX_ENTRY_DEVICE_COUNT = 10_000;
 
     private static final int MAX_ENTRY_EVENT_COUNT = 100;
 

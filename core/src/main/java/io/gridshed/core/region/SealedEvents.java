@@ -28,6 +28,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -35,6 +36,10 @@ import org.roaringbitmap.RoaringBitmap;
 /** The finished events that have left the heap, with indexes by number, time and device. The apply thread writes; any thread reads. */
 public final class SealedEvents {
     public static final int MEASURED_STATE_COUNT = 500;
+    /** Small events are many, and each has few devices of a page, so they are also indexed by device. Part of the stored format. */
+    static final int MAX_SMALL_EVENT_DEVICE_COUNT = 2048;
+    /** A query for more devices of one page reads the whole page instead. */
+    private static final int MAX_SINGLE_READ_COUNT = 8;
 
     private final RecordTable<SealedTotals> storedTotals;
     private final RecordTable<SealedEventKey> keysById;
@@ -42,7 +47,9 @@ public final class SealedEvents {
     private final RecordTable<SealedEventKey> keysBySequence;
     private final RecordTable<StoredEvent> events;
     private final RecordTable<StoredEvent> summaries;
-    private final RecordTable<SealedEventPage> pages;
+    private final RecordTable<SealedEventPage> largeEventPages;
+    private final RecordTable<SealedEventPage> smallEventPages;
+    private final RecordTable<SealedEventPage> smallEventDevices;
     private final RecordTable<ControllerState> controllerStates;
     /** The results of concurrent events load each other. A change of an event changes its key. */
     private final Cache<SealedEventKey, RegionEvent> loadedEvents =
@@ -58,7 +65,9 @@ public final class SealedEvents {
         keysBySequence = new RecordTable<>(store, TableId.SEALED_EVENTS_BY_SEQUENCE, SealedEventKey.parser());
         events = new RecordTable<>(store, TableId.SEALED_EVENTS, StoredEvent.parser());
         summaries = new RecordTable<>(store, TableId.SEALED_EVENT_SUMMARIES, StoredEvent.parser());
-        pages = new RecordTable<>(store, TableId.SEALED_EVENT_PAGES, SealedEventPage.parser());
+        largeEventPages = new RecordTable<>(store, TableId.SEALED_EVENT_PAGES, SealedEventPage.parser());
+        smallEventPages = new RecordTable<>(store, TableId.SMALL_EVENT_PAGES, SealedEventPage.parser());
+        smallEventDevices = new RecordTable<>(store, TableId.SMALL_EVENT_DEVICES, SealedEventPage.parser());
         controllerStates = new RecordTable<>(store, TableId.SEALED_CONTROLLER_STATES, ControllerState.parser());
     }
 
@@ -117,18 +126,39 @@ public final class SealedEvents {
 
     /** Returns, by event identifier, one page's memberships in the events that ended at {@code sinceMillis} or later. */
     Map<String, RoaringBitmap> readPage(int pageIndex, long sinceMillis) {
-        Map<String, RoaringBitmap> membershipsByEventId = new LinkedHashMap<>();
-        pages.streamAscending(RecordKey.fromNumbers(pageIndex, sinceMillis), RecordKey.fromNumbers(pageIndex + 1L))
-                .forEach(page ->
-                        membershipsByEventId.put(page.getEventId(), Bitmaps.decodeBitmap(page.getMemberships())));
-        return membershipsByEventId;
+        return collectMemberships(Stream.of(largeEventPages, smallEventPages)
+                .flatMap(table -> streamPages(table, pageIndex, sinceMillis)));
+    }
+
+    /** Returns at least the memberships of {@link #readPage} that concern {@code members}. */
+    private Map<String, RoaringBitmap> readMembers(int pageIndex, RoaringBitmap members, long sinceMillis) {
+        return members.cardinalityExceeds(MAX_SINGLE_READ_COUNT)
+                ? readPage(pageIndex, sinceMillis)
+                : collectMemberships(Stream.concat(
+                        streamPages(largeEventPages, pageIndex, sinceMillis),
+                        members.stream()
+                                .boxed()
+                                .flatMap(deviceIndex -> streamPages(smallEventDevices, deviceIndex, sinceMillis))));
+    }
+
+    private static Stream<SealedEventPage> streamPages(
+            RecordTable<SealedEventPage> table, int index, long sinceMillis) {
+        return table.streamAscending(RecordKey.fromNumbers(index, sinceMillis), RecordKey.fromNumbers(index + 1L));
+    }
+
+    private static Map<String, RoaringBitmap> collectMemberships(Stream<SealedEventPage> pages) {
+        return pages.collect(Collectors.toMap(
+                SealedEventPage::getEventId,
+                page -> Bitmaps.decodeBitmap(page.getMemberships()),
+                (first, second) -> RoaringBitmap.or(first, second),
+                LinkedHashMap::new));
     }
 
     /** See {@link EventHistory#listDeviceEvents}. */
     Stream<RegionEvent> projectEvents(RoaringBitmap devices, long sinceMillis) {
         Table<String, Integer, RoaringBitmap> pagesByEventId = TreeBasedTable.create();
         Bitmaps.groupBitmap(devices, deviceIndex -> deviceIndex / EventProjection.PAGE_SIZE)
-                .forEach((pageIndex, members) -> readPage(pageIndex.intValue(), sinceMillis)
+                .forEach((pageIndex, members) -> readMembers(pageIndex.intValue(), members, sinceMillis)
                         .forEach((eventId, memberships) -> {
                             if (members.stream()
                                     .anyMatch(deviceIndex -> EventProjection.isSelected(memberships, deviceIndex))) {
@@ -194,13 +224,7 @@ public final class SealedEvents {
         keysById.putRecord(RecordKey.fromText(key.getEventId()), key);
         keysBySequence.putRecord(RecordKey.fromNumbers(key.getSealSequence()), key);
         keysByEnd.putRecord(RecordKey.fromNumbers(key.getEndMillis(), key.getEventNumber()), key);
-        EventProjection.splitIntoPages(event)
-                .forEach((pageIndex, memberships) -> pages.putRecord(
-                        createPageKey(pageIndex, key),
-                        SealedEventPage.newBuilder()
-                                .setEventId(key.getEventId())
-                                .setMemberships(Bitmaps.encodeBitmap(memberships))
-                                .build()));
+        writePages(key, event);
         totals = addToTotals(sums, event, 1)
                 .setMaxSpanMillis(Math.max(sums.getMaxSpanMillis(), key.getEndMillis() - key.getStartMillis()))
                 .build();
@@ -244,7 +268,25 @@ public final class SealedEvents {
                         + sign * (selectedCount - event.periods().devices().getLongCardinality()));
     }
 
-    private static RecordKey createPageKey(int pageIndex, SealedEventKey key) {
-        return RecordKey.fromNumbers(pageIndex, key.getEndMillis(), key.getEventNumber());
+    private void writePages(SealedEventKey key, RegionEvent event) {
+        boolean isSmall = !event.selectedDevices().cardinalityExceeds(MAX_SMALL_EVENT_DEVICE_COUNT);
+        EventProjection.splitIntoPages(event).forEach((pageIndex, memberships) -> {
+            putPage(isSmall ? smallEventPages : largeEventPages, pageIndex, key, memberships);
+            if (isSmall) {
+                Bitmaps.groupBitmap(memberships, membership -> membership % EventProjection.PAGE_SIZE)
+                        .forEach((offset, own) -> putPage(
+                                smallEventDevices, (long) pageIndex * EventProjection.PAGE_SIZE + offset, key, own));
+            }
+        });
+    }
+
+    private static void putPage(
+            RecordTable<SealedEventPage> table, long index, SealedEventKey key, RoaringBitmap memberships) {
+        table.putRecord(
+                RecordKey.fromNumbers(index, key.getEndMillis(), key.getEventNumber()),
+                SealedEventPage.newBuilder()
+                        .setEventId(key.getEventId())
+                        .setMemberships(Bitmaps.encodeBitmap(memberships))
+                        .build());
     }
 }

@@ -13,7 +13,7 @@ public enum TableId {
     SEALED_EVENT_SUMMARIES(4),
     /** End time, event number: {@code SealedEventKey}. */
     SEALED_EVENTS_BY_END(5),
-    /** Device page, end time, event number: {@code SealedEventPage}. */
+    /** Device page, end time, event number: {@code SealedEventPage} of a large event. */
     SEALED_EVENT_PAGES(6),
     /** Event number: {@code ControllerState}, if it has traces. */
     SEALED_CONTROLLER_STATES(7),
@@ -29,6 +29,10 @@ public enum TableId {
     SCOPE_RECORDS(12),
     /** Seal sequence: {@code SealedEventKey}. */
     SEALED_EVENTS_BY_SEQUENCE(13),
+    /** As {@link #SEALED_EVENT_PAGES}, for small events. */
+    SMALL_EVENT_PAGES(14),
+    /** Device index, end time, event number: {@code SealedEventPage} of a small event, with only that device. */
+    SMALL_EVENT_DEVICES(15),
 
     // The center's state.
     /** Request identifier: {@code Decision}. */

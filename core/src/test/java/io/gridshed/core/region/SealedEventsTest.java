@@ -127,7 +127,12 @@ class SealedEventsTest {
                     spec.getScopeBuilder().addFeeders("f0");
                 }
                 fixture.deliverEvent(spec);
-                yield fixture.addDevices(spec.getEventId(), someDevices);
+                yield fixture.addDevices(
+                        spec.getEventId(),
+                        random.nextInt(4) > 0
+                                ? someDevices
+                                : IntStream.range(0, SealedEvents.MAX_SMALL_EVENT_DEVICE_COUNT + 500)
+                                        .toArray());
             }
             case 2 ->
                 fixture.applyRound(fixture.planRound(

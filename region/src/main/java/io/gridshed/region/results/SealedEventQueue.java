@@ -6,7 +6,7 @@ import io.gridshed.core.region.proto.SealedEventKey;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -37,9 +37,8 @@ final class SealedEventQueue {
 
     List<SealedEventKey> pollDueKeys(SealedEvents sealed, long nowMillis) {
         long eventCount = sealed.getTotals().getEventCount();
-        SortedSet<Long> sequences =
-                new TreeSet<>(Maps.filterValues(dueMillisBySequence, dueMillis -> dueMillis <= nowMillis)
-                        .keySet());
+        Set<Long> sequences = new TreeSet<>(Maps.filterValues(dueMillisBySequence, dueMillis -> dueMillis <= nowMillis)
+                .keySet());
         dueMillisBySequence.keySet().removeAll(sequences);
         if (knownEventCount >= 0) {
             LongStream.rangeClosed(knownEventCount + 1, eventCount).forEach(sequences::add);

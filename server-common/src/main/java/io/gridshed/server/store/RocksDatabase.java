@@ -130,13 +130,23 @@ final class RocksDatabase implements RecordDatabase {
     }
 
     @Override
-    public void writeCheckpoint(Path checkpointDirectory) {
-        runCall(() -> {
+    public void writeCheckpoint(Path checkpointDirectory) throws IOException {
+        // The target may be an export or the archive's staging directory, so the caller decides whether a failure is
+        // fatal.
+        Optional<RocksDBException> failure = runCall(() -> {
             try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(checkpointDirectory.toString());
-                return true;
+                return Optional.empty();
+            } catch (RocksDBException e) {
+                return Optional.of(e);
             }
         });
+        if (failure.isPresent()) {
+            throw new IOException(
+                    "Cannot write a checkpoint to directory=" + checkpointDirectory + ": "
+                            + failure.get().getMessage(),
+                    failure.get());
+        }
     }
 
     @Override
