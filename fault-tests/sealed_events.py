@@ -110,6 +110,11 @@ def test_sealed_events(cluster: Cluster) -> None:
     for node_id in ("center-3", "north-3"):
         cluster.kill_node(node_id, is_disk_erased=True)
         cluster.start_node(node_id)
+        require_condition(wait_until(lambda: cluster.is_node_ready(node_id), TIMEOUT_S), f"node_id={node_id} is not ready")
+    for site, log_name in LOGS:
+        log_directory = cluster.data_directory / f"nodes/{site}-3/{log_name}-log"
+        table_files = wait_until(lambda: list(log_directory.glob("*/sm/**/*.sst")), TIMEOUT_S)
+        require_condition(table_files, f"log={log_name} was refilled without a snapshot")
     check_sites(cluster, "empty disks", expected)
 
     for is_disk_erased in (False, True):

@@ -211,6 +211,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
                 () -> state.getEvents().stream().filter(RegionEvent::isRunning).count());
         registerGauge(
                 metrics,
+                "unsealed.events",
+                "Events that are in the heap",
+                () -> state.getEvents().size());
+        registerGauge(
+                metrics,
                 "assigned.devices",
                 "Devices assigned to an event",
                 () -> state.getEvents().stream()
