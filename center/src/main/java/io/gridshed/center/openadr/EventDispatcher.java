@@ -58,7 +58,7 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                             .setModifiedMillis(modifiedMillis);
                     EventLink.Builder link = object.getLinkBuilder().setRevision(revision);
                     var planner = new StepPlanner(event, program, settings);
-                    if (revision == 1 && link.getEventIdsCount() == 0) {
+                    if (revision == 1 && link.getEventIdsCount() == 0 && !isOnlyForTelemetry(event, planner)) {
                         planner.checkFirstRevision(modifiedMillis);
                     }
                     setAnchors(link, planner, findEvent(base), modifiedMillis);
@@ -70,11 +70,18 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                 });
     }
 
-    /** Returns whether {@code event}, taken as a first revision, has a step that sheds and has not ended. */
+    /** Returns whether {@code event}, taken as a first revision, has a step that sheds and has not ended, or is only for telemetry. */
     boolean hasRemainingStep(Event event, Program program, long modifiedMillis) {
         var planner = new StepPlanner(event, program, settings);
+        if (isOnlyForTelemetry(event, planner)) {
+            return true;
+        }
         planner.checkFirstRevision(modifiedMillis);
         return planner.shedsAfter(modifiedMillis, replica.getEpochMillis());
+    }
+
+    private static boolean isOnlyForTelemetry(Event event, StepPlanner planner) {
+        return !planner.hasPayload() && !TelemetryReports.listDescriptors(event).isEmpty();
     }
 
     /** Cancels the event of {@code base}, at once and for good. */

@@ -53,8 +53,10 @@ final class ServedEvents {
                 .filter(event -> !isActiveOnly
                         || dispatcher
                                 .findEvent(event)
-                                .filter(record -> !record.getIsCancelled() && nowMillis < record.getEndMillis())
-                                .isPresent());
+                                .map(record -> !record.getIsCancelled() && nowMillis < record.getEndMillis())
+                                .orElseGet(() -> !event.getLink().getIsCancelled()
+                                        && !TelemetryReports.readDescriptors(event)
+                                                .isEmpty()));
     }
 
     OpenAdrObject getEvent(String eventId) {

@@ -39,7 +39,7 @@ record TelemetryReports(String clientName, TelemetrySampler sampler, EventDispat
 
     /** The report's identifier is also its {@code reportName}. */
     Optional<OpenAdrObject> findReport(OpenAdrObject event) {
-        List<ReportDescriptor> descriptors = isReporting(event) ? listDescriptors(event) : List.of();
+        List<ReportDescriptor> descriptors = isReporting(event) ? readDescriptors(event) : List.of();
         if (descriptors.isEmpty()) {
             return Optional.empty();
         }
@@ -82,11 +82,14 @@ record TelemetryReports(String clientName, TelemetrySampler sampler, EventDispat
                         .orElse(!event.getLink().getIsCancelled());
     }
 
-    private static List<ReportDescriptor> listDescriptors(OpenAdrObject event) {
-        List<ReportDescriptor> descriptors = event.getDocument().contains("reportDescriptors")
-                ? OpenAdrJson.parseDocument(Documents.readStoredDocument(event), Event.class)
-                        .reportDescriptors()
-                : null;
+    static List<ReportDescriptor> readDescriptors(OpenAdrObject event) {
+        return event.getDocument().contains("reportDescriptors")
+                ? listDescriptors(OpenAdrJson.parseDocument(Documents.readStoredDocument(event), Event.class))
+                : List.of();
+    }
+
+    static List<ReportDescriptor> listDescriptors(Event event) {
+        List<ReportDescriptor> descriptors = event.reportDescriptors();
         return descriptors == null
                 ? List.of()
                 : descriptors.stream()
