@@ -3,6 +3,8 @@ package io.gridshed.region.control;
 import io.gridshed.core.dispatch.Measurements;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventCounts;
+import io.gridshed.core.observation.proto.ObservationAnswer;
+import io.gridshed.core.observation.proto.TelemetryValue;
 import io.gridshed.core.region.EventRound;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -33,7 +35,20 @@ public final class StatusReader {
     private static final int CHANGED_AGE_DIVISOR = 10;
 
     /** @param changeCount the changes that operators had made, at the center and at the region */
-    private record DeviceCounts(long changeCount, long timeMillis, int ownedCount, int onlineCount, int optedOutCount) {
+    private record DeviceCounts(
+            long changeCount, long timeMillis, int ownedCount, ObservationAnswer online, int optedOutCount) {
+        private static final double MIN_REPORTING_FRACTION = 0.8;
+
+        TelemetryValue getLoad() {
+            return ownedCount > 0 && online.getReportingCount() == 0
+                    ? TelemetryValue.getDefaultInstance()
+                    : TelemetryValue.newBuilder()
+                            .setWatts((double) online.getPowerWatts())
+                            .setTimeMillis(timeMillis)
+                            .setIsUncertain(online.getReportingCount() < MIN_REPORTING_FRACTION * ownedCount)
+                            .build();
+        }
+
         boolean isCurrent(long currentChangeCount, long nowMillis) {
             long maxAgeMillis = Math.min(ownedCount / DEVICES_PER_MILLISECOND_OF_AGE, MAX_COUNT_AGE_MILLIS);
             return Math.abs(nowMillis - timeMillis)
@@ -88,7 +103,9 @@ public final class StatusReader {
                 .setRegionTimeMillis(nowMillis)
                 .setNodeId(nodeId)
                 .setDeviceCount(counts.ownedCount())
-                .setOnlineCount(counts.onlineCount())
+                .setOnlineCount(counts.online().getDeviceCount())
+                .setReportingCount(counts.online().getReportingCount())
+                .setLoad(counts.getLoad())
                 .setExemptCount(state.getExemptDevices().getCardinality())
                 .setOptedOutCount(counts.optedOutCount())
                 .build();
@@ -159,7 +176,7 @@ public final class StatusReader {
                     changeCount,
                     nowMillis,
                     owned.getCardinality(),
-                    observations.countHeardDevices(onlineSinceMillis),
+                    observations.sumHeardDevices(onlineSinceMillis, nowMillis),
                     state.findOptedOutDevices("", owned).getCardinality());
             deviceCounts = counts;
             return counts;
