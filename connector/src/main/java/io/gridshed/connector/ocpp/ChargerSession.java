@@ -177,6 +177,7 @@ public final class ChargerSession {
             int powerWatts = isOutlet && !isQueued ? outlet.measurePower(sample) : MeterSample.UNKNOWN;
             if (powerWatts != MeterSample.UNKNOWN) {
                 lastPollMillis = runtime.getMonotonicMillis();
+                outlet.recordPower(powerWatts);
                 reconciler.recordPower(powerWatts, nowMillis);
                 reportPower(powerWatts);
             }

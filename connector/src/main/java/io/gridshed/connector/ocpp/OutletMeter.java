@@ -9,6 +9,7 @@ final class OutletMeter {
     private static final long MIN_DERIVATION_MILLIS = 10_000;
 
     private static final long MAX_DERIVATION_MILLIS = 120_000;
+    private static final int MAX_STANDBY_WATTS = 100;
     private static final long MILLIS_PER_HOUR = 3_600_000;
 
     private final int ratedWatts;
@@ -26,6 +27,13 @@ final class OutletMeter {
         if (state != newState) {
             state = newState;
             stateSinceMillis = nowMillis;
+        }
+    }
+
+    /** In 2.0.1 a charger need not report that it has left the idle state. */
+    void recordPower(int powerWatts) {
+        if (state == ChargerReport.OutletState.IDLE && powerWatts > MAX_STANDBY_WATTS) {
+            state = null;
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The registers that a charger has reported and that no stored boundary covers yet. */
 final class RegisterSeries {
-    /** 48 hours of the default interval, with room for the samples in between. Beyond it the oldest is dropped. */
+    /** Beyond this the oldest sample is dropped, but that of a boundary only if there is no other. */
     private static final int MAX_SAMPLE_COUNT = 1024;
 
     private static final long MAX_ALIGNMENT_ERROR_MILLIS = 3000;
@@ -29,7 +29,10 @@ final class RegisterSeries {
         boolean isAligned = offsetMillis <= Math.min(MAX_ALIGNMENT_ERROR_MILLIS, intervalMillis / 100);
         wattHoursByTime.putIfAbsent(isAligned ? timeMillis - offsetMillis : timeMillis, energyWattHours);
         if (wattHoursByTime.size() > MAX_SAMPLE_COUNT) {
-            wattHoursByTime.pollFirstEntry();
+            wattHoursByTime.remove(wattHoursByTime.keySet().stream()
+                    .filter(time -> time % intervalMillis != 0)
+                    .findFirst()
+                    .orElse(wattHoursByTime.firstKey()));
         }
         return isAligned;
     }

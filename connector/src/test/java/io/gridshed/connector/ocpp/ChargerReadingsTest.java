@@ -117,4 +117,18 @@ class ChargerReadingsTest {
         fixture.advanceSeconds(60);
         assertThat(charger.device.register).isEqualTo(expected);
     }
+
+    @Test
+    void storesEveryIntervalAfterALongOutageOfTheCell() {
+        TestCharger charger = fixture.connectCharger();
+        fixture.advanceSeconds(300);
+        fixture.link.setAvailable(false);
+        fixture.advanceSeconds(120 * 300);
+        fixture.link.setAvailable(true);
+        fixture.advanceSeconds(100);
+        assertThat(charger.device.readings)
+                .extracting(Reading::energyWattHours)
+                .hasSize(120)
+                .containsOnly(600);
+    }
 }

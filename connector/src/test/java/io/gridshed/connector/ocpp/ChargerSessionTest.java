@@ -184,7 +184,21 @@ class ChargerSessionTest {
         assertThat(charger.device.isReachable).isFalse();
     }
 
-    /** The only reference is the commands themselves, and the charger's true register. */
+    @Test
+    void prefersAMeasuredPowerToAnOutdatedStatus() {
+        TestCharger charger = fixture.connectCharger();
+        charger.connection.session.receiveText("""
+    [2,"a","StatusNotification",{"connectorId":1,"evseId":1,"status":"Available","connectorStatus":"Available"}]
+    """);
+        fixture.advanceSeconds(20);
+        charger.isLinkDown = true;
+        fixture.advanceSeconds(25);
+        charger.connection.session.receiveText(
+                new OcppMessage.CallResult(charger.sentCalls.getLast().messageId(), OcppJson.createStatus("Accepted"))
+                        .formatText());
+        assertThat(charger.device.powerWatts).isEqualTo(RATED_WATTS);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void neverRevivesACurtailmentOrMiscountsEnergyUnderRandomFaults(int seed) {

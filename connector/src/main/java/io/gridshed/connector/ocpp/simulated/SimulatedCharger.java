@@ -74,7 +74,8 @@ public final class SimulatedCharger {
     public void resumeSampling(List<MeterRegister> registers, long intervalMillis) {
         registers.forEach(this::queueRegister);
         alignedIntervalMillis = intervalMillis;
-        nextBoundaryMillis = registers.getLast().boundaryMillis() + intervalMillis;
+        nextBoundaryMillis =
+                registers.getLast().boundaryMillis() + (1 + clockOffsetMillis / intervalMillis) * intervalMillis;
     }
 
     public void openConnection() {
@@ -202,8 +203,7 @@ public final class SimulatedCharger {
 
     private void handleResult(OutstandingCall call, JsonNode result, long nowMillis) {
         if (!call.registers().isEmpty()) {
-            queuedRegisters.removeIf(register ->
-                    register.boundaryMillis() <= call.registers().getLast().boundaryMillis());
+            queuedRegisters.removeAll(Set.copyOf(call.registers()));
             platform.onRegistersAcknowledged(call.registers());
         }
         boolean isBoot = call.action().equals("BootNotification");

@@ -11,6 +11,7 @@ import io.gridshed.connector.ocpp.OcppMessage;
 import io.gridshed.connector.ocpp.OcppVersion;
 import io.gridshed.connector.ocpp.simulated.ChargerPlatform;
 import io.gridshed.connector.ocpp.simulated.ChargerProfiles;
+import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
 import io.gridshed.connector.ocpp.simulated.ChargerSocketHandler;
 import io.gridshed.connector.ocpp.simulated.SimulatedCharger;
 import io.gridshed.connector.ocpp.simulated.StoredProfile;
@@ -25,6 +26,8 @@ import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.random.RandomStream;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -39,6 +42,10 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
     private static final long MAX_RECONNECT_DELAY_MILLIS = 10_000;
     private static final double VERSION_201_FRACTION = 0.2;
 
+    /** With these, acknowledged registers may have gaps or wrong times, so the history does not list their intervals. */
+    private static final Set<ChargerQuirk> REGISTER_QUIRKS = Set.of(
+            ChargerQuirk.SHORT_SAMPLE_QUEUE, ChargerQuirk.WRONG_TIME_AFTER_BOOT, ChargerQuirk.IGNORES_CURRENT_TIME);
+
     private final SimulatedDevice device;
     private final EventLoop loop;
     private final DeviceCredentials credentials;
@@ -47,6 +54,7 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
     private final RandomStream random;
     private final OcppVersion version;
     private final SimulatedCharger charger;
+    private final boolean hasExactRegisters;
     private final ChargerRegisters registers;
     private @Nullable Connection connection;
     private @Nullable LoggedCommand commandToConfirm;
@@ -77,7 +85,17 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
         random = new RandomStream(population.getDefinition().seed(), deviceNumber, "ocpp");
         version = random.nextDouble() < VERSION_201_FRACTION ? OcppVersion.V2_0_1 : OcppVersion.V1_6;
         processIndex = random.nextInt(processes.size());
-        charger = new SimulatedCharger(version, Set.of(), this);
+        Set<ChargerQuirk> quirks = EnumSet.noneOf(ChargerQuirk.class);
+        population.getDefinition().fleet().chargerQuirks().forEach((quirk, fraction) -> {
+            if (random.nextDouble() < fraction) {
+                quirks.add(quirk);
+            }
+        });
+        hasExactRegisters = Collections.disjoint(quirks, REGISTER_QUIRKS);
+        charger = new SimulatedCharger(version, quirks, this);
+        if (quirks.contains(ChargerQuirk.IGNORES_CURRENT_TIME)) {
+            charger.stepClock(device.clock.toDeviceMillis(1000 * blueprint.originMillis()));
+        }
         registers = new ChargerRegisters(
                 device, credentials.deviceId(), population.getDefinition().telemetry());
     }
@@ -175,7 +193,9 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
 
     @Override
     public void onRegistersAcknowledged(List<MeterRegister> acknowledged) {
-        registers.logAcknowledgement(acknowledged);
+        if (hasExactRegisters) {
+            registers.logAcknowledgement(acknowledged);
+        }
     }
 
     /** Returns the command for the history, whose expiry is the lease from which the connector derived the profile's end. */

@@ -11,6 +11,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.ImmutableMap;
 import io.gridshed.agent.AgentSettings;
+import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
+import io.gridshed.core.format.EnumNames;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.ApplianceModel;
 import io.gridshed.simulator.appliance.DeviceTypeSettings;
@@ -52,6 +54,7 @@ public record FleetSettings(
         double meterNoiseSigma,
         List<MeterFault> meterFaults,
         List<VendorCloudSettings> vendorClouds,
+        Map<ChargerQuirk, Double> chargerQuirks,
         Map<DeviceType, DeviceTypeSettings> deviceTypes) {
     public FleetSettings {
         regionFractions = ImmutableMap.copyOf(checkPresent("region_fractions", regionFractions));
@@ -84,6 +87,9 @@ public record FleetSettings(
                         .mapToDouble(DeviceTypeSettings::fraction)
                         .sum());
         ApplianceModel.checkSettings(loadModel, deviceTypes);
+        chargerQuirks = ImmutableMap.copyOf(requireNonNullElse(chargerQuirks, Map.of()));
+        chargerQuirks.forEach(
+                (quirk, fraction) -> checkFraction("charger_quirks." + EnumNames.formatConstant(quirk), fraction));
         vendorClouds = List.copyOf(requireNonNullElse(vendorClouds, List.of()));
         checkVendorClouds(vendorClouds, deviceTypes.values());
         checkArgument(
