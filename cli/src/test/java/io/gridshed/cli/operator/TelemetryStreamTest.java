@@ -64,6 +64,8 @@ class TelemetryStreamTest {
                         .hasSize(2)
                         .doesNotHaveDuplicates();
 
+                cluster.startSite("south");
+                cluster.awaitRegions();
                 cluster.runForJson("token revoke", token.get("token_id").asText());
                 assertThat(stream.lines())
                         .as("the rest of the stream, which ends")

@@ -54,7 +54,11 @@ public final class TelemetrySubscription implements AutoCloseable {
             return Optional.empty();
         }
         long deadlineNanos = System.nanoTime() + ALTERNATIVE_TIMEOUT.toNanos();
-        while (countDisconnectedRegions(best) > 0 && pollNewSample(deadlineNanos) instanceof TelemetrySample other) {
+        while (countDisconnectedRegions(best) > 0) {
+            TelemetrySample other = pollNewSample(deadlineNanos);
+            if (other == null) {
+                break;
+            }
             best = countDisconnectedRegions(other) < countDisconnectedRegions(best) ? other : best;
         }
         lastTime = best.time();

@@ -205,9 +205,8 @@ public final class ChargerSession {
 
     /** Asks for a sample if none has come. That also detects a dead connection. */
     private void pollCharger(long nowMillis) {
-        int limitWatts = curtailments.findActiveProfile(nowMillis) instanceof ChargingProfile profile
-                ? profile.limitWatts()
-                : Integer.MAX_VALUE;
+        ChargingProfile profile = curtailments.findActiveProfile(nowMillis);
+        int limitWatts = profile != null ? profile.limitWatts() : Integer.MAX_VALUE;
         if (limitWatts != polledLimitWatts) {
             polledLimitWatts = limitWatts;
             responseEndMillis = nowMillis + RESPONSE_DURATION_MILLIS;

@@ -252,8 +252,8 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
         public void onText(String text, long earliestArrivalMicros) {
             OcppMessage message = requireNonNull(OcppMessage.parseText(text), text);
             loop.submitAction(() -> {
-                if (message instanceof OcppMessage.Call call
-                        && CommandId.parseMessageId(call.messageId()) instanceof CommandId commandId) {
+                CommandId commandId = CommandId.parseMessageId(message.messageId());
+                if (message instanceof OcppMessage.Call call && commandId != null) {
                     device.recorder.logTransmitted(
                             createState(commandId, ChargerProfiles.parseProfile(call)),
                             /* requestSentMicros= */ 0,
