@@ -102,6 +102,12 @@ final class CloudFirmware implements VendorFirmware, CloudEquipment {
 
     @Override
     public void notifyLinkChange() {
+        if (device.isLinkUp()) {
+            loop.scheduleAction(0, () -> {
+                device.recorder.recordContact();
+                device.recorder.recordCompletedSync();
+            });
+        }
         loop.scheduleAction(device.isLinkUp() ? 0 : OFFLINE_TIMEOUT_MICROS, () -> {
             if (isOnline != device.isLinkUp()) {
                 isOnline = device.isLinkUp();
