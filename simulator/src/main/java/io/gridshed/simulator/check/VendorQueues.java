@@ -24,8 +24,12 @@ final class VendorQueues {
     /** The first row with the highest sequence number. */
     private final @Nullable DeviceLogRow[] newestRows;
 
+    /** The vendor keeps no command for such a device. {@link ExemptionChecker} checks that it is not curtailed. */
+    private final boolean[] isOptedOut;
+
     VendorQueues(RunFacts facts) {
         this.facts = facts;
+        isOptedOut = new boolean[facts.devices.getCount()];
         lastRows = new DeviceLogRow[facts.devices.getCount()];
         newestRows = new DeviceLogRow[facts.devices.getCount()];
     }
@@ -35,8 +39,11 @@ final class VendorQueues {
     }
 
     void applyRow(int device, DeviceLogRow row) {
-        if (row.kind() == DeviceLogKind.TRANSMITTED && containsDevice(device)) {
-            lastRows[device] = row;
+        if (row.kind() == DeviceLogKind.OPTED_OUT || row.kind() == DeviceLogKind.OPTED_IN) {
+            isOptedOut[device] = row.kind() == DeviceLogKind.OPTED_OUT;
+            lastRows[device] = null;
+        } else if (row.kind() == DeviceLogKind.TRANSMITTED && containsDevice(device)) {
+            lastRows[device] = isOptedOut[device] ? null : row;
             newestRows[device] = compareRows(row, newestRows[device]) > 0 ? row : newestRows[device];
         }
     }
