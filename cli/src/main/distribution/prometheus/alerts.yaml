@@ -186,6 +186,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot archive its {{ $labels.log }} log."
           runbook: the-archive-fails
+      - alert: GridshedArchivedReadingsDamaged
+        expr: gridshed_archive_damaged_partitions > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found {{ $value }} damaged partitions of old readings in the archive."
+          runbook: the-archive-fails
       - alert: GridshedArchiveConflict
         expr: gridshed_archive_conflict == 1
         for: 1m

@@ -7,6 +7,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.crypto.tink.Aead;
 import com.google.crypto.tink.subtle.AesGcmJce;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 
@@ -37,7 +38,9 @@ final class ArchiveCipher {
         }
     }
 
-    byte[] decryptObject(String key, byte[] ciphertext) throws DamagedArchiveException {
+    byte[] readObject(ObjectStore store, String key) throws IOException {
+        byte[] ciphertext =
+                store.readObject(key).orElseThrow(() -> new DamagedArchiveException("object=" + key + " is missing"));
         for (HashFunction mac : macs) {
             try {
                 return Zstd.decompress(createAead(mac, key).decrypt(ciphertext, new byte[0]));

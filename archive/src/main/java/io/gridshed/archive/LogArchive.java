@@ -151,9 +151,7 @@ public final class LogArchive {
     }
 
     private byte[] readObject(String key) throws IOException {
-        return cipher.decryptObject(
-                key,
-                store.readObject(key).orElseThrow(() -> new DamagedArchiveException("object=" + key + " is missing")));
+        return cipher.readObject(store, key);
     }
 
     private String formatRecordKey(long sequence) {

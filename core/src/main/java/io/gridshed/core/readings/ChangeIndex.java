@@ -33,6 +33,15 @@ public final class ChangeIndex {
                         Range.closedOpen(grid.getInterval(startMillis), grid.getInterval(endMillis - 1) + 1));
     }
 
+    /** Returns the index of the last entry that stored a reading in {@code partition}, or 0. */
+    public long getPartitionChangeIndex(long partition) {
+        return getLastChangeIndex(getStartMillis(partition), getStartMillis(partition + 1));
+    }
+
+    public synchronized boolean isExpired(long partition) {
+        return expiredPartitions.contains(partition);
+    }
+
     /** Throws {@link ReadingsExpiredException} if readings in the time range have been deleted. */
     public synchronized void checkRetained(long startMillis, long endMillis) {
         Long partition = expiredPartitions.floor(grid.getPartition(grid.getInterval(endMillis - 1)));

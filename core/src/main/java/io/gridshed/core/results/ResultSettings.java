@@ -25,13 +25,15 @@ public record ResultSettings(
     /** Exceeds the longest event window plus the devices' buffers. */
     private static final int MIN_EVIDENCE_RETENTION_DAYS = 60;
 
+    private static final int SEVEN_YEARS_DAYS = 2557;
+
     public static final ResultSettings DEFAULT = new ResultSettings(
             BaselineMethod.CONTROL_GROUP,
             VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT,
             600,
             3600,
             48 * 3600,
-            0);
+            SEVEN_YEARS_DAYS);
 
     public ResultSettings {
         checkArgument(minimumControlCount >= 1, "minimum_control_count=%s must be positive", minimumControlCount);

@@ -9,13 +9,15 @@ import io.gridshed.core.device.UnknownRangeLimits;
 /**
  * The section {@code settings.readings} of {@code cluster.yaml}.
  *
- * @param retentionDays how long raw readings are kept, unless a published result depends on them
+ * @param retentionDays how long readings are accepted, and stay on the nodes
+ * @param archiveRetentionDays the age at which the archive deletes those that no published result depends on
  * @param maxRatedPowerFactor with {@code alwaysPossibleKw}, the {@link UnknownRangeLimits} of readings
  */
-public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, double alwaysPossibleKw) {
+public record ReadingSettings(
+        int retentionDays, int archiveRetentionDays, double maxRatedPowerFactor, double alwaysPossibleKw) {
     /** Markets accept corrected meter data for up to 70 business days. */
     public static final ReadingSettings DEFAULT = new ReadingSettings(
-            100, UnknownRangeLimits.DEFAULT.maxRatedPowerFactor(), UnknownRangeLimits.DEFAULT.alwaysPossibleKw());
+            100, 400, UnknownRangeLimits.DEFAULT.maxRatedPowerFactor(), UnknownRangeLimits.DEFAULT.alwaysPossibleKw());
 
     /** Devices buffer two days of readings, and a result becomes final only after that. */
     private static final int MIN_RETENTION_DAYS = 3;
@@ -24,6 +26,10 @@ public record ReadingSettings(int retentionDays, double maxRatedPowerFactor, dou
         if (retentionDays < MIN_RETENTION_DAYS) {
             throw new InvalidInputException("retention_days=" + retentionDays + " is below " + MIN_RETENTION_DAYS);
         }
+        if (archiveRetentionDays < 0) {
+            throw new InvalidInputException("archive_retention_days=" + archiveRetentionDays + " is negative");
+        }
+        archiveRetentionDays = Math.max(archiveRetentionDays, retentionDays);
         if (!(maxRatedPowerFactor >= 1) || !(alwaysPossibleKw >= 0)) {
             throw new InvalidInputException("max_rated_power_factor=" + maxRatedPowerFactor
                     + " must be at least 1, and always_possible_kw=" + alwaysPossibleKw + " at least 0");

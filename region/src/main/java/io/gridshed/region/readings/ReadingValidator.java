@@ -35,6 +35,11 @@ public record ReadingValidator(
                 - Duration.ofDays(settings.retentionDays()).toMillis();
     }
 
+    long getArchiveRetentionStartMillis() {
+        return regionTimeMillis.getAsLong()
+                - Duration.ofDays(settings.archiveRetentionDays()).toMillis();
+    }
+
     /** An interval must also have begun, since a later release could otherwise give it to another region. */
     long getMaxEndMillis() {
         return regionTimeMillis.getAsLong() + Math.min(FUTURE_TOLERANCE.toMillis(), grid.getIntervalSeconds() * 1000L);

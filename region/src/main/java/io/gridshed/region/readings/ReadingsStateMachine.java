@@ -16,6 +16,7 @@ import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
+import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.EnergyRange;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the readings log to the reading store and the result versions. */
@@ -52,11 +54,26 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private final ResultState results;
     private final RetentionPins pins;
     private final ChangeIndex changes;
+    private final BiConsumer<ReadingBlock, ArchivedPartition> archiveReader;
+    private final ArchivedPartitions archivedPartitions = new ArchivedPartitions();
     private final ReadingOutbox outbox = new ReadingOutbox();
     private final RegisterTable registers = new RegisterTable();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
     public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, ResultState results, RetentionPins pins) {
+        this(grid, store, results, pins, (_, archived) -> {
+            throw new IllegalStateException("partition=" + archived.getPartition() + " is in the archive");
+        });
+    }
+
+    /** @param archiveReader see {@link io.gridshed.region.readings.store.ArchivedSegments#fillBlock} */
+    ReadingsStateMachine(
+            ReadingGrid grid,
+            ReadingStore store,
+            ResultState results,
+            RetentionPins pins,
+            BiConsumer<ReadingBlock, ArchivedPartition> archiveReader) {
+        this.archiveReader = archiveReader;
         this.grid = grid;
         this.store = store;
         this.results = results;
@@ -84,6 +101,8 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 store.deletePartitions(changes.expirePartitions(entry.getExpireBeforeMillis(), pins));
                 outbox.expireBatches(entry.getExpireBeforeMillis());
             }
+            case ARCHIVE_PARTITION -> archivePartition(index, entry.getArchivePartition());
+            case REMOVE_ARCHIVED_PARTITION -> archivedPartitions.removePartition(entry.getRemoveArchivedPartition());
             case ADD_TO_OUTBOX ->
                 outbox.addBatch(
                         entry.getAddToOutbox().toBuilder().setLogIndex(index).build());
@@ -105,6 +124,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 .setFormatVersion(SNAPSHOT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
                 .addAllCorrections(listCorrections())
+                .addAllArchivedPartitions(archivedPartitions.listRecords())
                 .addAllOutboxBatches(outbox.listBatches());
         changes.writeTo(state);
         Snapshot storeSnapshot = store.captureSnapshot();
@@ -132,6 +152,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         }
         // Expiry becomes visible before the files go, and result versions only after their readings.
         changes.restoreState(state);
+        archivedPartitions.restoreRecords(state.getArchivedPartitionsList());
         registers.restoreRegisters(state.getRegistersList());
         outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
@@ -140,6 +161,7 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         }
         // A snapshot from another node lacks its empty directories.
         store.restoreSnapshot(Files.createDirectories(directory.resolve(STORE_DIRECTORY)));
+        store.deleteArchivedSegments(archivedPartitions::getArchivedIndex);
         results.restoreSnapshot(Files.createDirectories(directory.resolve(RESULTS_DIRECTORY)));
     }
 
@@ -150,10 +172,27 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     @Override
     public ReadingBlock readBlock(ReadingQuery query) {
-        ReadingBlock block = ReadingBlock.readBlock(query, grid.getIntervalSeconds(), store::fillBlock);
+        ReadingBlock block;
+        long changeCount;
+        // A partition that moves to the archive during a read may be missing from its block.
+        do {
+            changeCount = archivedPartitions.getChangeCount();
+            block = ReadingBlock.readBlock(query, grid.getIntervalSeconds(), this::fillBlock);
+        } while (changeCount != archivedPartitions.getChangeCount());
         // Checking afterwards also covers a deletion during the read.
         changes.checkRetained(query.startMillis(), query.endMillis());
         return block;
+    }
+
+    private void fillBlock(ReadingBlock block) {
+        archivedPartitions
+                .listRecords(
+                        grid.getPartition(grid.getInterval(block.getQuery().startMillis())),
+                        grid.getPartition(grid.getInterval(block.getQuery().endMillis() - 1)))
+                .stream()
+                .filter(archived -> !changes.isExpired(archived.getPartition()))
+                .forEach(archived -> archiveReader.accept(block, archived));
+        store.fillBlock(block, archivedPartitions::getArchivedIndex);
     }
 
     @Override
@@ -172,6 +211,18 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         return pins.isPinned(
                 grid.getStartMillis(grid.getFirstInterval(partition)),
                 grid.getStartMillis(grid.getFirstInterval(partition + 1)));
+    }
+
+    boolean isPartitionExpired(long partition) {
+        return changes.isExpired(partition);
+    }
+
+    long getPartitionChangeIndex(long partition) {
+        return changes.getPartitionChangeIndex(partition);
+    }
+
+    ArchivedPartitions getArchivedPartitions() {
+        return archivedPartitions;
     }
 
     public ReadingOutbox getOutbox() {
@@ -201,6 +252,18 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                                 .setMaximumWattHours(limit)
                                 .build()));
         return Map.copyOf(ranges);
+    }
+
+    private void archivePartition(long index, ArchivedPartition archived) {
+        long partition = archived.getPartition();
+        if (archived.getPrecedingLogIndex() == archivedPartitions.getArchivedIndex(partition)
+                && archived.getLastLogIndex() == getPartitionChangeIndex(partition)) {
+            store.flushReadings();
+            // Replicas have other segments, but none of this partition has a later entry than this one.
+            archivedPartitions.addRecord(
+                    archived.toBuilder().setLastLogIndex(index).build());
+            store.deleteArchivedSegments(archivedPartitions::getArchivedIndex);
+        }
     }
 
     private void applyCorrection(long index, CorrectionEntry correction) {

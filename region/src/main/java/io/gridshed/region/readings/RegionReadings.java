@@ -1,5 +1,8 @@
 package io.gridshed.region.readings;
 
+import io.gridshed.archive.FileArchive;
+import io.gridshed.archive.ObjectStore;
+import io.gridshed.client.config.KeyFiles;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -10,6 +13,7 @@ import io.gridshed.core.readings.RetentionPins;
 import io.gridshed.core.results.EventWindow;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.dispatch.RoundScheduler;
+import io.gridshed.region.readings.store.ArchivedSegments;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ReplicatedLog;
@@ -17,18 +21,23 @@ import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.ReadingForwardingServiceGrpc;
 import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 
 /** The readings log and store of one voter. */
 public final class RegionReadings implements AutoCloseable {
     private static final Duration RETENTION_PERIOD = Duration.ofMinutes(30);
+    private static final Duration ARCHIVING_PERIOD = Duration.ofMinutes(1);
     private static final Duration FORWARDING_PERIOD = Duration.ofSeconds(1);
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FORWARDING_HEDGE_DELAY = Duration.ofSeconds(5);
 
     private final ControlPlane control;
     private final ReadingStore store;
+    private final ObjectStore archiveStore;
+    private final PartitionArchiver archiver;
     private final ReadingsStateMachine stateMachine;
     private final ReplicatedLog log;
     private final UploadPipeline uploads;
@@ -52,8 +61,27 @@ public final class RegionReadings implements AutoCloseable {
         storeReaders = context.createTaskRunner();
         var grid = new ReadingGrid(context.config().readingIntervalS());
         store = storage.store();
-        stateMachine = new ReadingsStateMachine(grid, store, results, pins);
+        try {
+            archiveStore = context.runtime().openArchiveStore(context);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var segments = new ArchivedSegments(
+                new FileArchive(
+                        archiveStore,
+                        KeyFiles.readSecrets(context.secrets().getBackupSecretFile()),
+                        context.node().site()),
+                grid);
+        stateMachine = new ReadingsStateMachine(grid, store, results, pins, segments::fillBlock);
         log = storage.startLog().apply(stateMachine);
+        archiver = new PartitionArchiver(
+                log,
+                stateMachine,
+                store,
+                segments,
+                context.dataDirectory().resolve("archive-staging").resolve("partitions"));
+        context.metrics()
+                .gauge("gridshed.archive.damaged.partitions", archiver, PartitionArchiver::countDamagedPartitions);
         meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
         loads = new LoadHistoryCommitter(
                 control,
@@ -88,6 +116,11 @@ public final class RegionReadings implements AutoCloseable {
                 RETENTION_PERIOD,
                 () -> proposeExpiry(control, readings.log, readings.uploads.validator()));
         context.liveConfig().forEachRegion(region -> readings.startForwarder(context, region));
+        readings.storeReaders.repeatTask("readings-archiving", ARCHIVING_PERIOD, readings::archivePartitions);
+        readings.tasks.repeatTask(
+                "readings-verification",
+                PartitionArchiver.VERIFICATION_PERIOD,
+                () -> readings.archiver.verifyPartitions(control.getRegionTimeMillis()));
         readings.storeReaders.repeatTask("meter-survey", MeterMonitor.POLL_PERIOD, readings::surveyMeters);
         return readings;
     }
@@ -125,6 +158,7 @@ public final class RegionReadings implements AutoCloseable {
         storeReaders.closeAndWait();
         log.close();
         store.close();
+        archiveStore.close();
     }
 
     private void startForwarder(NodeContext context, String region) {
@@ -144,6 +178,12 @@ public final class RegionReadings implements AutoCloseable {
         tasks.repeatTask("readings-forwarding-" + region, FORWARDING_PERIOD, forwarder::deliverOutbox);
     }
 
+    private void archivePartitions() {
+        if (log.getStatus().isLeader() && control.isClockConfirmed()) {
+            archiver.archivePartitions(uploads.validator().getRetentionStartMillis());
+        }
+    }
+
     private void surveyMeters() {
         if (log.awaitReady().isDone()) {
             meters.surveyMetersIfDue(log.getStatus().appliedIndex());
@@ -154,7 +194,7 @@ public final class RegionReadings implements AutoCloseable {
     /** A failed append needs no handling: the next period repeats it. */
     static void proposeExpiry(ControlPlane control, ReplicatedLog log, ReadingValidator validator) {
         if (log.getStatus().isLeader() && control.isClockConfirmed()) {
-            long retentionStartMillis = validator.getRetentionStartMillis();
+            long retentionStartMillis = validator.getArchiveRetentionStartMillis();
             // Only a published version pins an event's readings, and an event can be longer than the retention period.
             long beforeMillis =
                     control.getState().getEventHistory().listEvents(retentionStartMillis, retentionStartMillis).stream()

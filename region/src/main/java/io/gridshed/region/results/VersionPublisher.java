@@ -174,7 +174,9 @@ final class VersionPublisher implements AutoCloseable {
                 .truncatedTo(ChronoUnit.DAYS)
                 .toEpochMilli();
         // The lock keeps the inputs of a running attempt pinned.
-        if (beforeMillis > store.getReleasedBeforeMillis() && attemptLock.tryLock()) {
+        if (beforeMillis > store.getReleasedBeforeMillis()
+                && store.isPinned(Long.MIN_VALUE, beforeMillis + ResultStore.MAX_INPUT_AGE_MILLIS)
+                && attemptLock.tryLock()) {
             try {
                 appendEntry(RegionResultEntry.newBuilder().setReleaseEvidenceBeforeMillis(beforeMillis))
                         .join();

@@ -161,7 +161,7 @@ class ReadingsLogTest {
         var control = new FakeControlPlane() {
             @Override
             public long getRegionTimeMillis() {
-                return toMillis(NOW_INTERVAL) + Duration.ofDays(365).toMillis();
+                return toMillis(NOW_INTERVAL) + Duration.ofDays(500).toMillis();
             }
         };
         var validator = new ReadingValidator(
@@ -182,7 +182,7 @@ class ReadingsLogTest {
         var control = new FakeControlPlane() {
             @Override
             public long getRegionTimeMillis() {
-                return toMillis(0) + Duration.ofDays(103).toMillis();
+                return toMillis(0) + Duration.ofDays(403).toMillis();
             }
         };
         control.applyEntry(RegionStateMachine.createEntry(toMillis(0)).setInitializeCellId("north"));

@@ -164,7 +164,7 @@ final class SiteRecovery extends RequestSource {
         recorder.recordRounds(region);
         var state = new RegionStateMachine();
         var control = new ControlStateMachine(state, createStorage());
-        ReadingsStateMachine readings = createReadings(region);
+        ReadingsStateMachine readings = createReadings();
         LogRestorer controlArchive = openArchive(region, LogKind.CONTROL);
         LogRestorer readingsArchive = openArchive(region, LogKind.READINGS);
         if (discardsArchive) {
@@ -189,7 +189,7 @@ final class SiteRecovery extends RequestSource {
         return state;
     }
 
-    private ReadingsStateMachine createReadings(String region) {
+    private ReadingsStateMachine createReadings() {
         var results = new ResultStore(createStorage());
         return new ReadingsStateMachine(
                 new ReadingGrid(SimulationParameters.READING_INTERVAL_SECONDS),

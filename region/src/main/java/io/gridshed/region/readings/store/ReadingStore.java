@@ -4,7 +4,9 @@ import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -18,6 +20,27 @@ public interface ReadingStore extends AutoCloseable {
 
     /** Adds the readings that match the query of {@code block} to it, in log order for each device and interval. */
     void fillBlock(ReadingBlock block);
+
+    /** @param getArchivedIndex by partition: the log index up to which its readings are left out */
+    default void fillBlock(ReadingBlock block, LongUnaryOperator getArchivedIndex) {
+        fillBlock(block);
+    }
+
+    /** Returns the partitions that have files, in order. A store without files archives nothing. Any thread may call it. */
+    default List<Long> listPartitions() {
+        return List.of();
+    }
+
+    /** Links the partition's files into {@code target}, in log order. Returns none until they hold {@code logIndex}. Any thread may call it. */
+    default List<Path> linkSegments(long partition, long logIndex, Path target) throws IOException {
+        return List.of();
+    }
+
+    /** Deletes the files whose readings are all archived, possibly later. */
+    default void deleteArchivedSegments(LongUnaryOperator getArchivedIndex) {}
+
+    /** Blocks until every reading is in a file. Only those can be left out as archived. */
+    default void flushReadings() {}
 
     /** See {@link io.gridshed.core.readings.ReadingSource#runBatch}. */
     default void runBatch(RoaringBitmap devices, Runnable reads) {

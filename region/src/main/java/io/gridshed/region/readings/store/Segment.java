@@ -93,8 +93,14 @@ final class Segment implements AutoCloseable {
         return blockCount;
     }
 
-    /** Passes the runs of the queried devices to {@code consumer}, and opens only their blocks. */
-    static void scanRuns(ReadingQuery query, IntFunction<byte[]> loadBlock, Consumer<ReadingRun> consumer) {
+    /** Passes the queried devices' runs after {@code precedingLogIndex} to {@code consumer}, and opens only their blocks. */
+    static void scanRuns(
+            ReadingQuery query, long precedingLogIndex, IntFunction<byte[]> loadBlock, Consumer<ReadingRun> consumer) {
+        Consumer<ReadingRun> filter = run -> {
+            if (run.logIndex > precedingLogIndex) {
+                consumer.accept(run);
+            }
+        };
         var decoder = new BlockCodec.Decoder();
         int openBlock = -1;
         for (int device = query.findNextDevice(0);
@@ -105,7 +111,7 @@ final class Segment implements AutoCloseable {
                 decoder.openBlock(loadBlock.apply(openBlock));
             }
             decoder.skipUntil(device);
-            decoder.decodeUntil(device + 1, consumer);
+            decoder.decodeUntil(device + 1, filter);
         }
     }
 
@@ -115,12 +121,16 @@ final class Segment implements AutoCloseable {
         long end = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block + 1, blockCount));
         byte[] frame = content.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE);
         try {
-            return frame.length == 0
-                    ? frame
-                    : decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
+            return decompressFrame(frame, decompressor);
         } catch (ZstdException | ArithmeticException e) {
             throw new UncheckedIOException(new IOException("Segment " + path + " is corrupt in block=" + block, e));
         }
+    }
+
+    static byte[] decompressFrame(byte[] frame, ZstdDecompressCtx decompressor) {
+        return frame.length == 0
+                ? frame
+                : decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
     }
 
     @Override

@@ -34,6 +34,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -116,6 +118,11 @@ public final class SegmentStore implements ReadingStore {
 
     @Override
     public void fillBlock(ReadingBlock block) {
+        fillBlock(block, _ -> 0);
+    }
+
+    @Override
+    public void fillBlock(ReadingBlock block, LongUnaryOperator getArchivedIndex) {
         ReadingQuery query = block.getQuery();
         long firstInterval = grid.getInterval(query.startMillis());
         long endInterval = firstInterval + block.getIntervalCount();
@@ -127,10 +134,12 @@ public final class SegmentStore implements ReadingStore {
             View current = view;
             long lastPartition = grid.getPartition(endInterval - 1);
             for (long partition = grid.getPartition(firstInterval); partition <= lastPartition; partition++) {
+                long archivedIndex = getArchivedIndex.applyAsLong(partition);
                 for (Segment segment : current.segmentsByPartition().get(partition)) {
                     if (segment.getScope().firstLogIndex() <= query.readingsIndex()) {
                         Segment.scanRuns(
                                 query,
+                                archivedIndex,
                                 index -> isInBatch
                                         ? extracts.readBlock(segment, index, decompressor)
                                         : segment.readBlock(index, decompressor),
@@ -161,11 +170,47 @@ public final class SegmentStore implements ReadingStore {
     }
 
     @Override
+    public List<Long> listPartitions() {
+        return ImmutableList.sortedCopyOf(view.segmentsByPartition().keySet());
+    }
+
+    @Override
+    public List<Path> linkSegments(long partition, long logIndex, Path target) throws IOException {
+        viewLock.readLock().lock();
+        try {
+            List<Segment> segments = view.segmentsByPartition().get(partition);
+            List<Path> links = new ArrayList<>();
+            if (!segments.isEmpty() && segments.getLast().getScope().lastLogIndex() >= logIndex) {
+                for (Segment segment : segments) {
+                    links.add(Files.createLink(target.resolve(segment.getPath().getFileName()), segment.getPath()));
+                }
+            }
+            return links;
+        } finally {
+            viewLock.readLock().unlock();
+        }
+    }
+
+    @Override
+    public void flushReadings() {
+        startFlush();
+        pendingFlushes.forEach(CompletableFuture::join);
+    }
+
+    @Override
     public void deletePartitions(Set<Long> partitions) {
+        startDeletion(scope -> partitions.contains(scope.partition()));
+    }
+
+    @Override
+    public void deleteArchivedSegments(LongUnaryOperator getArchivedIndex) {
+        startDeletion(scope -> scope.lastLogIndex() <= getArchivedIndex.applyAsLong(scope.partition()));
+    }
+
+    private void startDeletion(Predicate<Segment.Scope> isObsolete) {
         IoTask deletion = () -> replaceSegments(
                 view.segmentsByPartition().values().stream()
-                        .filter(segment ->
-                                partitions.contains(segment.getScope().partition()))
+                        .filter(segment -> isObsolete.test(segment.getScope()))
                         .toList(),
                 List.of());
         // Passing through the flush thread orders the deletion after snapshots that were captured earlier.
@@ -240,7 +285,7 @@ public final class SegmentStore implements ReadingStore {
         });
     }
 
-    private static void addToBlock(ReadingBlock block, long firstInterval, ReadingRun run) {
+    static void addToBlock(ReadingBlock block, long firstInterval, ReadingRun run) {
         long startInterval = Math.max(firstInterval, run.firstInterval);
         long endInterval = Math.min(firstInterval + block.getIntervalCount(), run.firstInterval + run.readingCount);
         if (startInterval >= endInterval || run.logIndex > block.getQuery().readingsIndex()) {

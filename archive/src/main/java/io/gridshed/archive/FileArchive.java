@@ -1,0 +1,118 @@
+package io.gridshed.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Immutable files of one site that only the archive holds, in chunks for random access. Each has its own key, which the site's
+ * log stores, so it outlives a rotation of the backup secret. Thread-safe.
+ */
+public final class FileArchive {
+    static final int CHUNK_BYTES = 256 << 10;
+
+    /** Holds two chunks of each file that a result with a look-back of 45 days reads. */
+    private static final long CACHE_BYTES = 64L << 20;
+
+    private final ObjectStore store;
+    private final byte[] secret;
+    private final String site;
+    private final Cache<String, byte[]> chunksByKey = CacheBuilder.newBuilder()
+            .maximumWeight(CACHE_BYTES)
+            .<String, byte[]>weigher((_, chunk) -> chunk.length)
+            .softValues()
+            .build();
+
+    /** @param key decrypts the file, and determines its name in {@code directory} */
+    public record StoredFile(String directory, ByteString key, long sizeBytes) {}
+
+    /** @param secrets the deployment's backup secrets, oldest first */
+    public FileArchive(ObjectStore store, List<byte[]> secrets, String site) {
+        this.store = store;
+        secret = secrets.getLast();
+        this.site = site;
+    }
+
+    /** Returns once every chunk has been read back. A repeated upload of the same content adds no object. */
+    public StoredFile uploadFile(String directory, Path path) throws IOException {
+        var file = new StoredFile(
+                directory,
+                ByteString.copyFrom(MoreFiles.asByteSource(path)
+                        .hash(Hashing.hmacSha256(secret))
+                        .asBytes()),
+                Files.size(path));
+        try (InputStream input = Files.newInputStream(path)) {
+            for (long offset = 0; offset < file.sizeBytes; offset += CHUNK_BYTES) {
+                String key = formatKey(file, offset);
+                store.createObject(key, createCipher(file).encryptObject(key, input.readNBytes(CHUNK_BYTES)));
+                try {
+                    readChunk(file, key);
+                } catch (DamagedArchiveException e) {
+                    // The next attempt could not replace it.
+                    store.deleteObject(key);
+                    throw e;
+                }
+            }
+        }
+        return file;
+    }
+
+    public byte[] readBytes(StoredFile file, long offset, int length) throws IOException {
+        Objects.checkFromIndexSize(offset, length, file.sizeBytes);
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        while (bytes.hasRemaining()) {
+            long position = offset + bytes.position();
+            byte[] chunk = readCachedChunk(file, formatKey(file, position));
+            int start = (int) (position % CHUNK_BYTES);
+            bytes.put(chunk, start, Math.min(bytes.remaining(), chunk.length - start));
+        }
+        return bytes.array();
+    }
+
+    /** Reads and authenticates every chunk. */
+    public void verifyFile(StoredFile file) throws IOException {
+        for (long offset = 0; offset < file.sizeBytes; offset += CHUNK_BYTES) {
+            readChunk(file, formatKey(file, offset));
+        }
+    }
+
+    /** Also deletes what interrupted uploads have left there. */
+    public void deleteDirectory(String directory) throws IOException {
+        for (String name : store.listNames(site + "/" + directory, "")) {
+            store.deleteObject(site + "/" + directory + "/" + name);
+        }
+    }
+
+    private byte[] readCachedChunk(StoredFile file, String key) throws IOException {
+        try {
+            return chunksByKey.get(key, () -> readChunk(file, key));
+        } catch (ExecutionException e) {
+            throw (IOException) requireNonNull(e.getCause());
+        }
+    }
+
+    private byte[] readChunk(StoredFile file, String key) throws IOException {
+        return createCipher(file).readObject(store, key);
+    }
+
+    private ArchiveCipher createCipher(StoredFile file) {
+        return new ArchiveCipher(List.of(file.key.toByteArray()), site);
+    }
+
+    private String formatKey(StoredFile file, long offset) {
+        return site + "/" + file.directory + "/" + Hashing.sha256().hashBytes(file.key.toByteArray()) + "-"
+                + offset / CHUNK_BYTES;
+    }
+}

@@ -1,0 +1,138 @@
+package io.gridshed.region.readings;
+
+import io.gridshed.archive.DamagedArchiveException;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.proto.ArchivedPartition;
+import io.gridshed.core.readings.proto.ReadingsEntry;
+import io.gridshed.region.readings.store.ArchivedSegments;
+import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.replication.ArchiveScope;
+import io.gridshed.replication.DurableFiles;
+import io.gridshed.replication.ReplicatedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the leader of the readings log: moves old partitions to the archive, verifies them there, and deletes the expired ones. Nodes
+ * delete their own copies only when they apply the entry that names a complete upload.
+ */
+final class PartitionArchiver {
+    static final Duration VERIFICATION_PERIOD = Duration.ofMinutes(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionArchiver.class);
+
+    private final ReplicatedLog log;
+    private final ReadingsStateMachine readings;
+    private final ReadingStore store;
+    private final ArchivedSegments segments;
+    private final Path stagingDirectory;
+    private final Set<ArchivedPartition> damagedRecords = ConcurrentHashMap.newKeySet();
+
+    /** @param stagingDirectory on the file system of {@code store} */
+    PartitionArchiver(
+            ReplicatedLog log,
+            ReadingsStateMachine readings,
+            ReadingStore store,
+            ArchivedSegments segments,
+            Path stagingDirectory) {
+        this.log = log;
+        this.readings = readings;
+        this.store = store;
+        this.segments = segments;
+        this.stagingDirectory = stagingDirectory;
+    }
+
+    /** Archives the partitions that end by {@code beforeMillis}. */
+    void archivePartitions(long beforeMillis) {
+        ReadingGrid grid = segments.grid();
+        try {
+            deleteExpiredPartitions();
+            for (long partition : store.listPartitions()) {
+                if (partition < grid.getPartition(grid.getInterval(beforeMillis))
+                        && !readings.isPartitionExpired(partition)
+                        && isWriter()) {
+                    archivePartition(partition);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Old readings stay on the nodes, because the archive has failed", e);
+        }
+    }
+
+    /** Verifies the damaged records and one other. The time selects that one, so that restarts skip none. */
+    void verifyPartitions(long nowMillis) {
+        List<ArchivedPartition> records =
+                isWriter() ? readings.getArchivedPartitions().listRecords() : List.of();
+        damagedRecords.retainAll(records);
+        if (records.isEmpty()) {
+            return;
+        }
+        Set<ArchivedPartition> selected = new HashSet<>(damagedRecords);
+        selected.add(records.get(Math.floorMod(nowMillis / VERIFICATION_PERIOD.toMillis(), records.size())));
+        for (ArchivedPartition archived : selected) {
+            try {
+                segments.verifySegments(archived);
+                damagedRecords.remove(archived);
+            } catch (DamagedArchiveException e) {
+                if (!readings.isPartitionExpired(archived.getPartition())) {
+                    LOG.error("The only copy of partition={} is damaged: {}", archived.getPartition(), e.getMessage());
+                    damagedRecords.add(archived);
+                }
+            } catch (IOException e) {
+                LOG.warn("Cannot verify partition={}: {}", archived.getPartition(), e.toString());
+            }
+        }
+    }
+
+    int countDamagedPartitions() {
+        return damagedRecords.size();
+    }
+
+    private void archivePartition(long partition) throws IOException {
+        long precedingIndex = readings.getArchivedPartitions().getArchivedIndex(partition);
+        long lastIndex = readings.getPartitionChangeIndex(partition);
+        if (lastIndex <= precedingIndex) {
+            return;
+        }
+        DurableFiles.deleteTree(stagingDirectory);
+        try {
+            List<Path> files = store.linkSegments(partition, lastIndex, Files.createDirectories(stagingDirectory));
+            if (!files.isEmpty()) {
+                appendEntry(ReadingsStateMachine.createEntry()
+                        .setArchivePartition(segments.uploadSegments(partition, files)
+                                .setPrecedingLogIndex(precedingIndex)
+                                .setLastLogIndex(lastIndex)));
+            }
+        } finally {
+            DurableFiles.deleteTree(stagingDirectory);
+        }
+    }
+
+    private void deleteExpiredPartitions() throws IOException {
+        for (ArchivedPartition archived : readings.getArchivedPartitions().listRecords()) {
+            if (readings.isPartitionExpired(archived.getPartition()) && isWriter()) {
+                // A restored cell must know of the expiry, and a superseded one must delete nothing.
+                log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
+                segments.deletePartition(archived.getPartition());
+                appendEntry(ReadingsStateMachine.createEntry().setRemoveArchivedPartition(archived.getPartition()));
+            }
+        }
+    }
+
+    private boolean isWriter() {
+        return log.getStatus().isLeader() && !log.conflictsWithArchive();
+    }
+
+    private void appendEntry(ReadingsEntry.Builder entry) {
+        log.appendEntry(entry.build().toByteArray()).join();
+    }
+}

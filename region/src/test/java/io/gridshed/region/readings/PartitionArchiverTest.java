@@ -1,0 +1,249 @@
+package io.gridshed.region.readings;
+
+import static io.gridshed.region.readings.TestBatches.GRID;
+import static io.gridshed.region.readings.TestBatches.createChunk;
+import static io.gridshed.region.readings.TestBatches.packBatch;
+import static io.gridshed.region.readings.TestBatches.toMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.github.luben.zstd.Zstd;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.gridshed.archive.DirectoryStore;
+import io.gridshed.archive.FileArchive;
+import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.proto.ReadingsEntry;
+import io.gridshed.region.readings.store.ArchivedSegments;
+import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.LogUnavailableException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionArchiverTest {
+    private static final int PARTITION_INTERVAL_COUNT = GRID.getIntervalsPerPartition();
+    private static final long END_MILLIS = toMillis(3 * PARTITION_INTERVAL_COUNT);
+
+    @TempDir
+    Path directory;
+
+    private final List<SegmentStore> stores = new ArrayList<>();
+    private final Random random = new Random(1);
+    private int deviceCount = 300;
+    private long pinnedMillis = -1;
+
+    private record Replica(
+            SegmentStore store, ReadingsStateMachine readings, InMemoryLog log, PartitionArchiver archiver) {}
+
+    @AfterEach
+    void closeStores() {
+        stores.forEach(SegmentStore::close);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void answersEveryCutLikeAReplicaThatArchivesNothing(int seed) throws IOException {
+        random.setSeed(seed);
+        Replica replica = startReplica(null);
+        ReadingsStateMachine reference = startReplica(null).readings;
+        for (int step = 0; step < 80; step++) {
+            byte[] entry = createEntry(/* chunkCount= */ 200);
+            long logIndex = replica.log.appendEntry(entry).join().index();
+            reference.applyEntry(logIndex, entry);
+            if (random.nextInt(3) == 0) {
+                replica.store.flushReadings();
+            }
+            replica.archiver.archivePartitions(toMillis(random.nextInt(4 * PARTITION_INTERVAL_COUNT)));
+            if (random.nextInt(10) == 0) {
+                replica = startReplica(replica);
+            }
+            for (long cut : List.of(logIndex, random.nextLong(logIndex))) {
+                assertThat(readValues(replica.readings, cut))
+                        .as("step=%d cut=%d", step, cut)
+                        .isEqualTo(readValues(reference, cut));
+            }
+        }
+        assertThat(replica.readings.getArchivedPartitions().listRecords()).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    void readsSegmentsOfManyChunksAfterTheNodeHasDeletedThem() throws IOException {
+        deviceCount = 5000;
+        Replica replica = startReplica(null);
+        long cut = replica.log.appendEntry(createEntry(60_000)).join().index();
+        long[] expectedValues = readValues(replica.readings, cut);
+
+        archiveAllPartitions(replica);
+
+        Replica restarted = startReplica(replica);
+        await().until(() -> replica.store.getSegmentCount() + restarted.store.getSegmentCount() == 0);
+        assertThat(listObjects()).hasSizeGreaterThan(6);
+        assertThat(readValues(restarted.readings, cut)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void ignoresAnUploadThatLacksALaterReading() throws IOException {
+        Replica leader = startReplica(null);
+        Replica successor = startReplica(null);
+        byte[] entry = createEntry(200);
+        leader.log.appendEntry(entry).join();
+        successor.log.appendEntry(entry).join();
+        archiveAllPartitions(leader);
+        long cut = successor.log.appendEntry(createEntry(200)).join().index();
+        long[] expectedValues = readValues(successor.readings, cut);
+
+        successor
+                .log
+                .appendEntry(ReadingsStateMachine.createEntry()
+                        .setArchivePartition(
+                                leader.readings.getArchivedPartitions().listRecords().getFirst().toBuilder()
+                                        .setLastLogIndex(cut - 1))
+                        .build()
+                        .toByteArray())
+                .join();
+
+        assertThat(readValues(successor.readings, cut)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void keepsTheReadingsWhileTheArchiveFails() throws IOException {
+        Replica replica = startReplica(null);
+        long cut = replica.log.appendEntry(createEntry(200)).join().index();
+        long[] expectedValues = readValues(replica.readings, cut);
+        Files.createFile(directory.resolve("archive"));
+
+        assertThatThrownBy(() -> archiveAllPartitions(replica)).hasMessageContaining("stay on the nodes");
+
+        assertThat(readValues(replica.readings, cut)).isEqualTo(expectedValues);
+    }
+
+    @Test
+    void reportsADamagedPartitionUntilItIsRepairedAndReadsNothingFromIt() throws IOException {
+        Replica replica = startReplica(null);
+        long cut = replica.log.appendEntry(createEntry(200)).join().index();
+        archiveAllPartitions(replica);
+        Path object = listObjects().getFirst();
+        byte[] content = Files.readAllBytes(object);
+        Files.write(object, new byte[content.length]);
+
+        for (int period = 0; period < 3; period++) {
+            replica.archiver.verifyPartitions(period * PartitionArchiver.VERIFICATION_PERIOD.toMillis());
+        }
+
+        assertThat(replica.archiver.countDamagedPartitions()).isOne();
+        assertThatThrownBy(() -> readValues(replica.readings, cut)).hasMessageContaining("is corrupt");
+        Files.write(object, content);
+        replica.archiver.verifyPartitions(0);
+        assertThat(replica.archiver.countDamagedPartitions()).isZero();
+    }
+
+    @Test
+    void deletesTheObjectsOfExpiredPartitionsOnceTheExpiryIsArchived() throws IOException {
+        Replica replica = startReplica(null);
+        replica.log.appendEntry(createEntry(200)).join();
+        archiveAllPartitions(replica);
+        pinnedMillis = toMillis(PARTITION_INTERVAL_COUNT);
+        replica.log
+                .appendEntry(ReadingsStateMachine.createEntry()
+                        .setExpireBeforeMillis(END_MILLIS)
+                        .build()
+                        .toByteArray())
+                .join();
+
+        replica.log.setArchiveAvailable(false);
+        assertThatThrownBy(() -> archiveAllPartitions(replica)).hasCauseInstanceOf(LogUnavailableException.class);
+        assertThat(listObjects()).hasSize(3);
+        replica.log.setArchiveAvailable(true);
+        archiveAllPartitions(replica);
+
+        assertThat(listObjects())
+                .singleElement()
+                .asString()
+                .contains("/" + GRID.getPartition(GRID.getInterval(pinnedMillis)) + "/");
+        assertThat(replica.readings.getArchivedPartitions().listRecords()).hasSize(1);
+    }
+
+    /** Each replica has another backup secret, as after a rotation. */
+    private Replica startReplica(@Nullable Replica snapshotSource) throws IOException {
+        var store = new SegmentStore(
+                directory.resolve("store-" + stores.size()), GRID, 64 << 20, Throwable::printStackTrace);
+        stores.add(store);
+        var segments = new ArchivedSegments(
+                new FileArchive(
+                        new DirectoryStore(directory.resolve("archive")),
+                        List.of(Ints.toByteArray(stores.size())),
+                        "north"),
+                GRID);
+        var readings = new ReadingsStateMachine(
+                GRID,
+                store,
+                new LastEntryStateMachine(),
+                (start, end) -> start <= pinnedMillis && pinnedMillis < end,
+                segments::fillBlock);
+        InMemoryLog log = snapshotSource == null
+                ? new InMemoryLog(readings)
+                : snapshotSource.log.restoreInto(readings, Files.createTempDirectory(directory, "snapshot"));
+        return new Replica(
+                store,
+                readings,
+                log,
+                new PartitionArchiver(log, readings, store, segments, directory.resolve("staging")));
+    }
+
+    private static void archiveAllPartitions(Replica replica) {
+        replica.store.flushReadings();
+        replica.archiver.archivePartitions(END_MILLIS);
+    }
+
+    /** Returns an upload or a correction of random chunks, some of which span two partitions. */
+    private byte[] createEntry(int chunkCount) {
+        var chunks = new ByteArrayOutputStream();
+        for (int index = 0; index < chunkCount; index++) {
+            int[] values = random.ints(12, 0, 100_000).toArray();
+            chunks.writeBytes(packBatch(TestBatches.createBatch(
+                    random.nextInt(deviceCount),
+                    createChunk(random.nextInt(3 * PARTITION_INTERVAL_COUNT - values.length), values))));
+        }
+        ReadingsEntry.Builder entry = ReadingsStateMachine.createEntry();
+        if (random.nextBoolean()) {
+            entry.getUploadBuilder().setCompressedChunks(ByteString.copyFrom(Zstd.compress(chunks.toByteArray())));
+        } else {
+            entry.getCorrectionBuilder()
+                    .setPackedChunks(ByteString.copyFrom(chunks.toByteArray()))
+                    .getRecordBuilder()
+                    .setRequestId("key-" + random.nextLong());
+        }
+        return entry.build().toByteArray();
+    }
+
+    /** Returns the flags and the energy of each device and interval. */
+    private long[] readValues(ReadingsStateMachine readings, long cut) {
+        ReadingBlock block = readings.readBlock(new ReadingQuery(cut, 0, deviceCount, toMillis(0), END_MILLIS));
+        return IntStream.range(0, deviceCount * block.getIntervalCount())
+                .mapToLong(index -> (long) block.getFlags(index % deviceCount, index / deviceCount) << Integer.SIZE
+                        | block.getEnergyWattHours(index % deviceCount, index / deviceCount))
+                .toArray();
+    }
+
+    private List<Path> listObjects() throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("archive"))) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+}
