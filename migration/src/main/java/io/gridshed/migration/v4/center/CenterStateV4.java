@@ -53,7 +53,6 @@ public final class CenterStateV4 {
     private final DeviceDirectoryV4 directory = new DeviceDirectoryV4();
     private final PolicyTableV4 policies = new PolicyTableV4(cells, outbox);
     private final RestrictionCoverageV4 coverage;
-    private final RegistryMessagesV4 messages;
 
     /** Of the entry that is being applied. An entry must add the same outbox items at every replay. */
     private int entryVersion = FORMAT.currentVersion();
@@ -72,7 +71,6 @@ public final class CenterStateV4 {
         decisions = new RecordMapV4<>(Decision.parser(), Decision::getRequestId);
         auditLog = new AuditLogV4();
         coverage = new RestrictionCoverageV4(directory);
-        messages = new RegistryMessagesV4(directory, coverage);
         restrictions = new RestrictionTableV4(directory, cells, outbox, events, coverage, () -> entryVersion);
         enrollment = new EnrollmentV4(directory, cells, outbox, coverage, () -> entryVersion);
     }

@@ -15,7 +15,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Computes one block of the {@link CandidateTableV4} from the registry, the restrictions and the events. */
 final class CandidateIndexerV4 {
-    private final int blockIndex;
     private final int firstDeviceIndex;
     private final RoaringBitmap range;
     private final DeviceSetsV4 sets = DeviceSetsV4.createEmpty();
@@ -26,7 +25,6 @@ final class CandidateIndexerV4 {
      * @param shouldScanRegistry whether cells and eligibility are computed too, instead of being taken from the table
      */
     CandidateIndexerV4(RegionDataV4 data, int blockIndex, long timeMillis, boolean shouldScanRegistry) {
-        this.blockIndex = blockIndex;
         firstDeviceIndex = blockIndex * BLOCK_SIZE;
         var useCounts = new int[Math.min(BLOCK_SIZE, data.registry.getDeviceCount() - firstDeviceIndex)];
         range = RoaringBitmap.bitmapOfRange(firstDeviceIndex, (long) firstDeviceIndex + useCounts.length);

@@ -5,8 +5,6 @@ import io.gridshed.migration.v4.proto.ControlLogV4.RoundEntry;
 /** This node derives other sets from a compact round than its proposer planned, so the state of one of them is wrong. */
 public final class RoundMismatchExceptionV4 extends IllegalStateException {
 
-    private final int derivedChecksum;
-
     RoundMismatchExceptionV4(RoundEntry compact, int derivedChecksum) {
         super("Round " + (compact.getPreviousRoundNumber() + 1) + " of event_id=" + compact.getEventId()
                 + " has checksum=" + compact.getDerivation().getChecksum() + ", but this node derives "
@@ -14,6 +12,5 @@ public final class RoundMismatchExceptionV4 extends IllegalStateException {
                 + compact.getDerivation().getTableLogIndex()
                 + ". Its state differs from the proposer's: see \"A node stops at a round's checksum\" in"
                 + " docs/runbooks.md");
-        this.derivedChecksum = derivedChecksum;
     }
 }
