@@ -7,7 +7,7 @@ import { parseSteps } from "../model/event-steps.js";
 import { listClosedRegions } from "../model/verdict.js";
 import { renderCallout, renderFigures, renderResource } from "../views/components.js";
 import { renderSteps, renderStepsField } from "../views/event-steps.js";
-import { MAX_DURATION_MINUTES, RAMP_INPUT, renderField, TARGET_INPUT, TIME_INPUT } from "../views/forms.js";
+import { MAX_DURATION_MINUTES, renderField, TARGET_INPUT, TIME_INPUT, WINDOW_INPUT } from "../views/forms.js";
 import { openFormDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
@@ -50,7 +50,7 @@ export function openAmendDialog(context, resource) {
             "The end does not move with it.",
           ),
         renderField(`End (${timeZone.id})`, { ...timeInput, name: "end", value: present.end }),
-        renderField("Restore window (min)", { ...RAMP_INPUT, name: "window", required: true, value: present.window }),
+        renderField("Restore window (min)", { ...WINDOW_INPUT, name: "window", required: true, value: present.window }),
         renderField(
           "Limit on commanded load (%)",
           { ...limitInput, name: "limit", value: present.limit },

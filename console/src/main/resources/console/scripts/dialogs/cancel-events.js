@@ -6,7 +6,7 @@ import { formatEventCount, formatTarget } from "../core/format.js";
 import { renderFallbackLinks, renderRegionLinks } from "../views/alerts.js";
 import { renderCallout, renderFigures, renderResource, renderTable } from "../views/components.js";
 import { renderEventState } from "../views/event-table.js";
-import { RAMP_INPUT, renderField, TEXT_INPUT } from "../views/forms.js";
+import { RAMP_INPUT, renderCheckboxes, renderField, TEXT_INPUT } from "../views/forms.js";
 import { openChangeDialog } from "./dialog.js";
 import { renderEventTimes } from "./event-times.js";
 
@@ -36,9 +36,14 @@ export function openCancelDialog(context, resource) {
       ]),
       html.div(
         { class: "field-grid" },
-        renderField("Ramp (min)", { ...RAMP_INPUT, name: "ramp" }, "Blank: at once. Over 7 is shortened to 7."),
+        renderField(
+          "Ramp (min)",
+          { ...RAMP_INPUT, name: "ramp" },
+          "Blank: as fast as the limit permits. Over 7 is shortened to 7.",
+        ),
         renderField("Reason", { ...TEXT_INPUT, name: "reason" }, "Optional; for the audit log."),
       ),
+      renderOverride(),
       renderCutOffWarnings(context, regions),
       renderFallback(context, isUnanswered),
     ],
@@ -47,7 +52,11 @@ export function openCancelDialog(context, resource) {
     isStop: true,
     resource,
     createRequest: (values) => {
-      const body = { ramp_s: values.getSeconds("ramp"), reason: values.getText("reason") };
+      const body = {
+        ramp_s: values.getSeconds("ramp"),
+        reason: values.getText("reason"),
+        immediate: readOverride(values),
+      };
       return { method: "POST", path: encodePath`v1/events/${event.event_id}/cancel`, body };
     },
   });
@@ -63,7 +72,9 @@ export function openCancelAllDialog(context) {
   openChangeDialog(context, {
     title,
     renderDetails: (isUnanswered) => [
-      html.p("Every running and scheduled event is cancelled, and its devices are released at once."),
+      html.p(
+        "Every running and scheduled event is cancelled, and its devices return as fast as the fleet's limit permits.",
+      ),
       renderTable(
         "Events to cancel",
         monitor.unfinishedEvents.value ?? [],
@@ -83,13 +94,14 @@ export function openCancelAllDialog(context) {
       context.submissions.listOutstanding().some(({ request }) => request.path === "v1/events") &&
         renderCallout("critical", "A request for a new event has no answer yet. It may start after this stop."),
       monitor.isStale() && renderCallout("warning", "This list is stale. The cancel covers unlisted events too."),
+      renderOverride(),
       renderCutOffWarnings(context),
       renderFallback(context, isUnanswered),
     ],
     confirmLabel: "Stop all events",
     subject: "Cancel of all events",
     isStop: true,
-    createRequest: () => ({ method: "POST", path: "v1/cancel-all", body: {} }),
+    createRequest: (values) => ({ method: "POST", path: "v1/cancel-all", body: { immediate: readOverride(values) } }),
   });
 }
 
@@ -129,4 +141,13 @@ function renderCutOffWarnings(context, regions) {
         ]),
       ),
   );
+}
+
+function renderOverride() {
+  return renderCheckboxes("Override", "immediate", [["true", "Return all load at once, whatever the limit is"]], []);
+}
+
+/** @param {import("../views/forms.js").FormValues} values */
+function readOverride(values) {
+  return values.getCheckedValues("immediate").length > 0 ? true : undefined;
 }

@@ -15,6 +15,7 @@ import { renderEventPanel } from "../views/event-panel.js";
 import { renderSteps } from "../views/event-steps.js";
 import { renderEventState } from "../views/event-table.js";
 import { renderExportButton } from "../views/export-button.js";
+import { renderLoadReturn } from "../views/load-return.js";
 import { renderPlanChart, renderReboundChart } from "../views/plan-chart.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -71,14 +72,30 @@ export function createEventPage(context, parameters) {
  * @param {Context} context
  * @param {Api.EventStatus} status
  */
-function renderOutlook(context, { event, plan, regions }) {
+function renderOutlook(context, { event, plan, regions, load_return: loadReturn }) {
   const timeZone = context.getEventTimeZone(event);
   if (plan) {
     const summary = `${formatQuantity(plan.capacity_mw, event.target_mw)} MW can be held to the end · computed ${formatDuration(plan.age_ms)} ago`;
-    return renderPanel(["Plan", html.small(summary)], renderPlanChart(plan, timeZone));
+    return renderPanel(
+      ["Plan", html.small(summary)],
+      [
+        renderPlanChart(plan, timeZone, event.load_shape?.max_rebound_mw),
+        renderLoadReturn(loadReturn, event.load_shape),
+      ],
+    );
   }
   return (
-    regions.some(({ rebound }) => rebound.length > 0) && renderPanel("Rebound", renderReboundChart(regions, timeZone))
+    regions.some(({ rebound }) => rebound.length > 0) &&
+    renderPanel("Rebound", [
+      renderReboundChart(
+        regions,
+        timeZone,
+        context.isCenter && regions.length === Object.keys(event.shares_mw).length
+          ? event.load_shape?.max_rebound_mw
+          : undefined,
+      ),
+      renderLoadReturn(loadReturn, event.load_shape),
+    ])
   );
 }
 

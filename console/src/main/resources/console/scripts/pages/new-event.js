@@ -26,7 +26,9 @@ import {
   TARGET_INPUT,
   TEXT_INPUT,
   TIME_INPUT,
+  WINDOW_INPUT,
 } from "../views/forms.js";
+import { renderLoadReturn } from "../views/load-return.js";
 import { renderPlanChart } from "../views/plan-chart.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -185,8 +187,22 @@ function renderFields(context, values) {
     ),
     renderInput("Substations", { name: "substations" }, "Separated by commas. Blank: all."),
     renderInput("Feeders", { name: "feeders" }, "Separated by commas. Blank: all."),
-    renderInput("Restore window (min)", { ...RAMP_INPUT, name: "window" }, "Blank: the default."),
+    renderInput("Programs", { name: "programs" }, "Separated by commas. Blank: all."),
+    renderInput("Restore window (min)", { ...WINDOW_INPUT, name: "window" }, "Blank: the default."),
     renderInput("Ramp-in (min)", { ...RAMP_INPUT, name: "ramp" }, "Before a scheduled start."),
+    renderInput("Rebound limit (MW)", { ...TARGET_INPUT, required: false, name: "maxRebound" }, "Blank: none."),
+    renderInput(
+      "Return limit (MW a minute)",
+      { ...TARGET_INPUT, required: false, name: "maxRamp" },
+      "Blank: only the fleet's.",
+    ),
+    renderInput(
+      "Setpoint offset (°C)",
+      { type: "number", step: 0.1, min: 0.1, max: 5, name: "offset" },
+      "Blank: the default.",
+    ),
+    renderInput("Cycling (% off)", { type: "number", min: 1, max: 100, name: "cycling" }, "In place of an offset."),
+    renderInput("Pre-cooling (min)", { ...RAMP_INPUT, name: "precool" }, "Or pre-heating, if scheduled."),
     renderInput(
       "Priority",
       { type: "number", name: "priority", min: 0, max: 100 },
@@ -223,6 +239,7 @@ function createRequest(context, values) {
       regions: regions.length < context.session.regions.length ? regions : undefined,
       substations: values.getList("substations"),
       feeders: values.getList("feeders"),
+      programs: values.getList("programs"),
       device_types: types.length < DEVICE_TYPES.length ? types : undefined,
     },
     ...(laterSteps.length > 0 ? { steps: [firstStep, ...laterSteps] } : { target_mw: firstStep.target_mw, start }),
@@ -230,6 +247,11 @@ function createRequest(context, values) {
     restore_window_s: values.getSeconds("window"),
     ramp_in_s: values.getSeconds("ramp"),
     priority: values.getNumber("priority"),
+    max_rebound_mw: values.getNumber("maxRebound"),
+    max_ramp_mw_per_minute: values.getNumber("maxRamp"),
+    setpoint_offset_celsius: values.getNumber("offset"),
+    precool_s: values.getSeconds("precool"),
+    cycling_off_percent: values.getNumber("cycling"),
   };
 }
 
@@ -244,7 +266,8 @@ function renderPreview(context, preview, request) {
     renderPreviewSummary(context, preview, request),
     preview.regions.length > 0 &&
       preview.warnings.map((warning) => renderCallout("warning", localizeMessage(warning, context.timeZone))),
-    preview.plan && renderPlanChart(preview.plan, context.timeZone),
+    preview.plan && renderPlanChart(preview.plan, context.timeZone, request.max_rebound_mw),
+    renderLoadReturn(preview.load_return, request),
     preview.regions.length > 0 &&
       renderTable("Shares", preview.regions, [
         ["Region", (quote) => html.strong(quote.region)],

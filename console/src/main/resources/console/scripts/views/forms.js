@@ -9,6 +9,7 @@ import { createAddress, openAddress } from "../core/navigation.js";
 export const MAX_DURATION_MINUTES = 10_080;
 export const TARGET_INPUT = { type: "number", step: "any", min: 0.001, max: 1_000_000, required: true };
 export const RAMP_INPUT = { type: "number", step: "any", min: 0, max: 120 };
+export const WINDOW_INPUT = { ...RAMP_INPUT, max: 480 };
 export const TIME_INPUT = { type: "datetime-local", min: "2000-01-02T00:00", max: "2098-12-31T00:00" };
 export const TEXT_INPUT = { maxlength: 500 };
 

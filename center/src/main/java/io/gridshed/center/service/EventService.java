@@ -96,6 +96,7 @@ public final class EventService {
                 .ifPresent(amendment::setEndMillis);
         Optional.ofNullable(request.restoreWindowS())
                 .ifPresent(seconds -> amendment.setRestoreWindowMillis(seconds * 1000));
+        Optional.ofNullable(request.precoolS()).ifPresent(seconds -> amendment.setPrecoolMillis(seconds * 1000));
         Optional.ofNullable(request.commandLimitPercent()).ifPresent(amendment::setCommandLimitPercent);
         if (!Boolean.TRUE.equals(request.confirm())) {
             amendment.setGuardLimits(quoter.getGuardLimits());

@@ -39,6 +39,7 @@ record ReturnQuoter(RegionLinks links, DispatchSettings dispatch, boolean isPrev
         Optional.ofNullable(shape.maxRampMwPerMinute())
                 .ifPresent(limitMw ->
                         event.getReturnLimitsBuilder().setMaxRampWattsPerMinute(RegionViews.toWatts(limitMw)));
+        Optional.ofNullable(shape.precoolS()).ifPresent(seconds -> event.setPrecoolMillis(1000 * seconds));
         ActionSettings.Builder actions = dispatch.createDefaultActions().toBuilder();
         Optional.ofNullable(shape.setpointOffsetCelsius())
                 .ifPresent(celsius ->

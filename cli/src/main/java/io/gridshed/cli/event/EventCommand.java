@@ -172,7 +172,8 @@ public final class EventCommand {
                             shape.maxReboundMw,
                             shape.maxRampMwPerMinute,
                             shape.setpointOffsetCelsius,
-                            shape.cyclingOffPercent));
+                            shape.cyclingOffPercent,
+                            shape.precoolS));
         }
 
         private @Nullable Scope createScope(OperatorClient client) {

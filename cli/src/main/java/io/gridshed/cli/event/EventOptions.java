@@ -100,6 +100,7 @@ final class EventOptions {
                 shape.maxReboundMw,
                 shape.maxRampMwPerMinute,
                 shape.setpointOffsetCelsius,
-                shape.cyclingOffPercent);
+                shape.cyclingOffPercent,
+                shape.precoolS);
     }
 }

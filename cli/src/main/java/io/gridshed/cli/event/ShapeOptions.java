@@ -1,5 +1,6 @@
 package io.gridshed.cli.event;
 
+import io.gridshed.cli.operator.Converters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,4 +35,13 @@ final class ShapeOptions {
             description = "Thermostats keep the compressor off for this share of the time instead.")
     @Nullable
     Integer cyclingOffPercent;
+
+    @Option(
+            names = "--precool",
+            paramLabel = "DURATION",
+            converter = Converters.Seconds.class,
+            description =
+                    "The selected thermostats pre-cool, or in heating mode pre-heat, for this time before --start.")
+    @Nullable
+    Long precoolS;
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel
  * @param setpointOffsetCelsius how far thermostats move their setpoint; by default as in the cluster's settings
  * @param cyclingOffPercent makes thermostats keep the compressor off for this share of the time instead
+ * @param precoolS seconds before a scheduled begin for which the selected thermostats pre-cool or pre-heat
  */
 public record AmendRequest(
         @Nullable Double targetMw,
@@ -32,7 +33,8 @@ public record AmendRequest(
         @Nullable Double maxReboundMw,
         @Nullable Double maxRampMwPerMinute,
         @Nullable Double setpointOffsetCelsius,
-        @Nullable Integer cyclingOffPercent) {
+        @Nullable Integer cyclingOffPercent,
+        @Nullable Long precoolS) {
     private static final int MIN_COMMAND_LIMIT_PERCENT = 100;
     private static final int MAX_COMMAND_LIMIT_PERCENT = 2000;
 
@@ -46,10 +48,16 @@ public record AmendRequest(
                         || steps != null
                         || scope != null
                         || priority != null
-                        || !new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent)
+                        || !new LoadShape(
+                                        maxReboundMw,
+                                        maxRampMwPerMinute,
+                                        setpointOffsetCelsius,
+                                        cyclingOffPercent,
+                                        precoolS)
                                 .equals(LoadShape.NONE),
                 "Give at least one of target_mw, steps, start, end, restore_window_s, scope, priority, command_limit_percent, a limit on the return and an action");
-        new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent).checkValues();
+        new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent, precoolS)
+                .checkValues();
         TargetStep.checkSteps(steps);
         Checks.checkInput(
                 steps == null || (targetMw == null && start == null), "Give steps without target_mw and start");
@@ -86,6 +94,7 @@ public record AmendRequest(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
@@ -111,6 +120,6 @@ public record AmendRequest(
 
     @JsonIgnore
     public LoadShape getLoadShape() {
-        return new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent);
+        return new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent, precoolS);
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel
  * @param setpointOffsetCelsius how far thermostats move their setpoint; by default as in the cluster's settings
  * @param cyclingOffPercent makes thermostats keep the compressor off for this share of the time instead
+ * @param precoolS seconds before a scheduled begin for which the selected thermostats pre-cool or pre-heat
  */
 public record EventRequest(
         @Nullable String eventId,
@@ -43,7 +44,8 @@ public record EventRequest(
         @Nullable Double maxReboundMw,
         @Nullable Double maxRampMwPerMinute,
         @Nullable Double setpointOffsetCelsius,
-        @Nullable Integer cyclingOffPercent) {
+        @Nullable Integer cyclingOffPercent,
+        @Nullable Long precoolS) {
     public static final int DEFAULT_PRIORITY = 50;
     public static final long MAX_DURATION_S = EventTable.MAX_DURATION_MILLIS / 1000;
 
@@ -55,7 +57,8 @@ public record EventRequest(
     public EventRequest {
         Checks.checkName("event_id", eventId);
         Checks.checkText("name", name);
-        new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent).checkValues();
+        new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent, precoolS)
+                .checkValues();
         TargetStep.checkSteps(steps);
         if (steps == null) {
             Checks.checkPresent("target_mw", targetMw);
@@ -83,6 +86,8 @@ public record EventRequest(
         Checks.checkRange("duration_s", durationS, 1, (double) MAX_DURATION_S);
         Checks.checkRange("restore_window_s", restoreWindowS, 0, MAX_RESTORE_WINDOW_S);
         Checks.checkRange("ramp_in_s", rampInS, 0, MAX_RAMP_S);
+        Checks.checkInput(
+                precoolS == null || precoolS == 0 || start != null || steps != null, "precool_s needs a start");
         Checks.checkRange("priority", priority, 0, 100);
         Checks.checkInput(
                 expectedRegions == null || expectedRegions.stream().allMatch(Objects::nonNull),
@@ -118,6 +123,7 @@ public record EventRequest(
                 confirm,
                 expectedRegions,
                 steps,
+                null,
                 null,
                 null,
                 null,
@@ -160,6 +166,6 @@ public record EventRequest(
 
     @JsonIgnore
     public LoadShape getLoadShape() {
-        return new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent);
+        return new LoadShape(maxReboundMw, maxRampMwPerMinute, setpointOffsetCelsius, cyclingOffPercent, precoolS);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.client.operator;
 
+import io.gridshed.core.region.Precooling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param maxRampMwPerMinute the most load that may return in a minute, also at a cancel
  * @param setpointOffsetCelsius how far thermostats move their setpoint; by default as in the cluster's settings
  * @param cyclingOffPercent makes thermostats keep the compressor off for this share of the time instead
+ * @param precoolS seconds before a scheduled begin for which the selected thermostats pre-cool or pre-heat
  */
 public record LoadShape(
         @Nullable Double maxReboundMw,
         @Nullable Double maxRampMwPerMinute,
         @Nullable Double setpointOffsetCelsius,
-        @Nullable Integer cyclingOffPercent) {
-    public static final LoadShape NONE = new LoadShape(null, null, null, null);
+        @Nullable Integer cyclingOffPercent,
+        @Nullable Long precoolS) {
+    public static final LoadShape NONE = new LoadShape(null, null, null, null, null);
 
     void checkValues() {
+        Checks.checkRange("precool_s", precoolS, 0, (double) Precooling.MAX_DURATION.toSeconds());
         Checks.checkRange("max_rebound_mw", maxReboundMw, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);
         Checks.checkRange(
                 "max_ramp_mw_per_minute", maxRampMwPerMinute, EventRequest.MIN_TARGET_MW, EventRequest.MAX_TARGET_MW);

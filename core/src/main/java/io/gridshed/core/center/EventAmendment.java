@@ -80,6 +80,9 @@ final class EventAmendment {
         if (request.hasReturnLimits()) {
             event.mergeReturnLimits(request.getReturnLimits());
         }
+        if (request.hasPrecoolMillis()) {
+            event.setPrecoolMillis(request.getPrecoolMillis());
+        }
         if (request.hasActions()) {
             event.setActions(request.getActions());
         }
@@ -137,6 +140,9 @@ final class EventAmendment {
     }
 
     private Optional<String> findRequestError() {
+        if (request.hasPrecoolMillis() && request.getPrecoolMillis() != current.getPrecoolMillis() && hasBegun()) {
+            return Optional.of("Cannot amend precool_s of event_id=" + current.getEventId() + ": it has begun");
+        }
         if (changesStart() && hasBegun()) {
             return Optional.of("Cannot amend the start of event_id=%s: it began at %s"
                     .formatted(

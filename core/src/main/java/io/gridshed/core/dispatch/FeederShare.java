@@ -101,7 +101,12 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
 
     /** Returns the window over which the feeder's devices have to return. */
     long findWindowMillis(WindowPeaks peaks) {
-        return peaks.findWindowMillis(Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction);
+        return peaks.findWindowMillis(getRegionLimitWatts());
+    }
+
+    /** Returns the rebound of the whole region at which the feeder reaches its limit. */
+    double getRegionLimitWatts() {
+        return Math.max(limitWatts / 2, limitWatts - noiseWatts) / fraction;
     }
 
     /** Returns the devices of the other events that rebound between the end and the hard end of {@code spec}. */

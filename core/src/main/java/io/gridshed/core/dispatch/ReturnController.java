@@ -104,7 +104,8 @@ final class ReturnController {
                         peakWatts));
     }
 
-    /** Returns the devices whose feeder's window has not reached them. Each fit of the model to the measured rebound revises those windows. */
+    /** Returns the devices whose feeder's window has not reached them. Each fit of the model to the measured rebound revises those
+     * windows. For the first half hour little is measured, so only part of each limit counts. */
     private RoaringBitmap findHeldDevices(ReturnForecast.Builder forecast) {
         var held = new RoaringBitmap();
         if (state.getFeederLimits().isEmpty()) {
@@ -113,8 +114,14 @@ final class ReturnController {
         ReturnModel model = replayTraces(spec.getEndMillis());
         var peaks = new WindowPeaks(state, settings, spec, event.selectedDevices(), model);
         List<FeederShare> feeders = FeederShare.listShares(state, settings, spec, event.selectedDevices(), model);
+        double trustedFraction = Math.min(
+                1,
+                0.5
+                        + (double) (nowMillis - spec.getEndMillis())
+                                / settings.previewInterval().toMillis());
         for (FeederShare feeder : feeders) {
-            DueTimes feederTimes = dueTimes.withWindow(feeder.findWindowMillis(peaks));
+            DueTimes feederTimes =
+                    dueTimes.withWindow(peaks.findWindowMillis(trustedFraction * feeder.getRegionLimitWatts()));
             held.or(Bitmaps.filterBitmap(
                     feeder.devices(), deviceIndex -> getDueMillis(feederTimes, deviceIndex) > nowMillis));
         }
@@ -158,7 +165,7 @@ final class ReturnController {
         double shedWatts = measurement.getShedWatts()
                 + measurement.getSilentWatts()
                 - MARGIN_STANDARD_ERRORS * measurement.getStandardErrorWatts()
-                - computeUnsettledWatts();
+                - ReturnModel.EFFECT_MARGIN_RATIO * computeUnsettledWatts();
         long[] boundariesMillis = LongStream.concat(
                         LongStream.of(nowMillis + settings.roundInterval().toMillis()),
                         Arrays.stream(model.createBoundaries(
@@ -182,7 +189,7 @@ final class ReturnController {
         double deviceCount = event.changes().reversed().stream()
                 .takeWhile(change -> nowMillis - change.timeMillis() < delayMillis)
                 .mapToDouble(change -> change.releasedDevices().getCardinality()
-                        * (1 - (nowMillis - change.timeMillis()) / delayMillis))
+                        * (1 - Math.pow((nowMillis - change.timeMillis()) / delayMillis, 2)))
                 .sum();
         return deviceCount
                 / getFinalCount()

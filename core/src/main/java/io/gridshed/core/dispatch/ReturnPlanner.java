@@ -16,7 +16,7 @@ import java.util.List;
  */
 record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spec, Strata strata) {
     /** The share of a rebound limit that a controlled return aims at. */
-    static final double AIMED_LIMIT_FRACTION = 0.85;
+    static final double AIMED_LIMIT_FRACTION = 0.9;
 
     /** Covers the model's error in the load that returns. */
     private static final double RETURN_MARGIN_RATIO = 1.15;

@@ -2,6 +2,7 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.ControlTiming;
+import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.proto.AssignmentCause;
@@ -49,7 +50,11 @@ public final class RoundSchedule {
 
     /** Returns when the rounds of {@code spec} begin to select devices, apart from the lead of slow appliances. */
     public static long getSelectionMillis(EventSpec spec) {
-        return CommandTimes.getPlannedBeginMillis(spec, 0) - SELECTION_LEAD_MILLIS;
+        return CommandTimes.getPlannedBeginMillis(spec, 0) - getSelectionLeadMillis(spec);
+    }
+
+    private static long getSelectionLeadMillis(EventSpec spec) {
+        return Math.max(SELECTION_LEAD_MILLIS, Precooling.getDurationMillis(spec));
     }
 
     private static long getNextRoundMillis(RegionEvent event, DispatchSettings settings) {
@@ -62,7 +67,7 @@ public final class RoundSchedule {
             return Math.min(
                     beginMillis, lastRoundMillis + settings.roundInterval().toMillis());
         }
-        long selectionMillis = beginMillis - SELECTION_LEAD_MILLIS;
+        long selectionMillis = beginMillis - getSelectionLeadMillis(event.getSpec());
         return lastRoundMillis < selectionMillis
                 ? Math.min(selectionMillis, lastRoundMillis + SELECTION_LEAD_MILLIS)
                 : lastRoundMillis + settings.roundInterval().toMillis();
@@ -139,7 +144,7 @@ public final class RoundSchedule {
     /** Returns the shed that a round at {@code nowMillis} should have assigned, which is ahead of what is delivered. */
     static double getAssignmentTargetWatts(EventSpec spec, long leadMillis, long nowMillis, DispatchSettings settings) {
         long beginMillis = CommandTimes.getPlannedBeginMillis(spec, leadMillis);
-        if (nowMillis < beginMillis - SELECTION_LEAD_MILLIS) {
+        if (nowMillis < beginMillis - getSelectionLeadMillis(spec)) {
             return 0;
         }
         // The longer the ramp, the less of the target is still settling at its end, and the less lead that end needs.

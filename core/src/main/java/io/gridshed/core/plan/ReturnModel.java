@@ -15,6 +15,9 @@ import java.util.stream.LongStream;
 
 /** The devices of an event at one time, from which their return is simulated. No method changes them. */
 public final class ReturnModel {
+    /** An early release counts this many times its predicted load until measurements show it, because it cannot be taken back. */
+    public static final double EFFECT_MARGIN_RATIO = 1.5;
+
     private static final double STEP_HOURS = 1.0 / 12;
     private static final double MINUTE_HOURS = 1.0 / 60;
     private static final int MAXIMUM_WINDOW_STEP_COUNT = 32;
@@ -138,7 +141,7 @@ public final class ReturnModel {
         for (int step = 0; step < shedWatts.length; step++) {
             long middleMillis = run.getMiddleMillis(step);
             run.dueMillis = run.findDueMillis(
-                    step, limitWatts, run.dueMillis + (long) (maxSpeed * (middleMillis - previousMillis)));
+                    step, limitWatts, 1, run.dueMillis + (long) (maxSpeed * (middleMillis - previousMillis)));
             shedWatts[step] = run.runStep(step);
             previousMillis = middleMillis;
         }
@@ -148,7 +151,8 @@ public final class ReturnModel {
     /** Returns the latest due time, within the given range, whose devices the first step can release within {@code limitWatts}. */
     public long findReleasableDueMillis(
             Schedule schedule, long[] boundariesMillis, double limitWatts, long minDueMillis, long maxDueMillis) {
-        return new Run(new Run(schedule, boundariesMillis), minDueMillis).findDueMillis(0, limitWatts, maxDueMillis);
+        return new Run(new Run(schedule, boundariesMillis), minDueMillis)
+                .findDueMillis(0, limitWatts, EFFECT_MARGIN_RATIO, maxDueMillis);
     }
 
     /** Returns the simulated shed at this time. */
@@ -215,7 +219,7 @@ public final class ReturnModel {
         }
 
         /** An early release must take no step past the limit, and must not worsen one that the schedule takes past it. */
-        long findDueMillis(int step, double limitWatts, long maxDueMillis) {
+        long findDueMillis(int step, double limitWatts, double marginRatio, long maxDueMillis) {
             int endStep = Math.min(boundariesMillis.length - 1, step + LOOKAHEAD_STEP_COUNT);
             double[] scheduledWatts = new Run(this, dueMillis).runSteps(step, endStep);
             long lowMillis = dueMillis;
@@ -224,7 +228,8 @@ public final class ReturnModel {
             for (int i = 0; i <= BISECTION_COUNT && lowMillis < highMillis; i++) {
                 double[] watts = new Run(this, trialMillis).runSteps(step, endStep);
                 if (IntStream.range(0, watts.length)
-                        .allMatch(index -> watts[index] >= Math.min(-limitWatts, scheduledWatts[index]))) {
+                        .allMatch(index -> marginRatio * (scheduledWatts[index] - watts[index])
+                                <= Math.max(0, limitWatts + scheduledWatts[index]))) {
                     lowMillis = trialMillis;
                 } else {
                     highMillis = trialMillis;

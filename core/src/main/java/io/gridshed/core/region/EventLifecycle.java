@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.Lists;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.EventPhase;
@@ -7,9 +8,10 @@ import io.gridshed.core.region.proto.EventSchedule;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -117,7 +119,7 @@ final class EventLifecycle {
                 ? request
                 : limitRamp(
                         tracked.event(),
-                        new RampBudget(data.events.getEvents(), tracked.event().getSpec())
+                        new RampBudget(listStagedEvents(), tracked.event().getSpec())
                                 .scheduleCancel(tracked.event(), request, context.timeMillis()));
         if (tracked == null) {
             var tombstone = new EventRevision(
@@ -172,6 +174,13 @@ final class EventLifecycle {
                                 finishMillis));
     }
 
+    /** One entry can cancel many events, and each must see the ramps of those before it. */
+    private List<RegionEvent> listStagedEvents() {
+        return Lists.transform(
+                data.events.getEvents(),
+                event -> data.events.getStagedEvent(event.getEventId()).event());
+    }
+
     /** Ends the ramp at a hard end that an amend has brought forward, since a device may get the ramp without the amend. */
     private EventSpec limitRamp(RegionEvent event, EventSpec cancel) {
         long hardEndMillis = Math.min(
@@ -217,6 +226,7 @@ final class EventLifecycle {
                 || isStepDue(tracked.event(), timeMillis)
                 || ResumeRule.isResumeDue(tracked, timeMillis)
                 || isRenewalDue(tracked, timeMillis)
+                || !Precooling.findDueDevices(tracked.event(), timeMillis).isEmpty()
                 || RoaringBitmap.intersects(
                         tracked.findDevicesToRelease(timeMillis),
                         tracked.event().assignedDevices());
@@ -255,7 +265,15 @@ final class EventLifecycle {
                 tracked.findDevicesToRelease(timeMillis),
                 AssignmentCause.ASSIGNMENT_CAUSE_PROGRAM_LIMIT,
                 context);
-        data.events.putEvent(isRenewalDue(tracked, timeMillis) ? renewLeases(tracked) : tracked);
+        RoaringBitmap precooled = RoaringBitmap.and(
+                Precooling.findDueDevices(event, timeMillis), tracked.event().assignedDevices());
+        // An entry gives a device one state, so a renewal then waits for the next one.
+        if (!precooled.isEmpty()) {
+            tracked = updateCommands(tracked, precooled, CommandTimes.getPlannedBeginMillis(tracked.event()));
+        } else if (isRenewalDue(tracked, timeMillis)) {
+            tracked = renewLeases(tracked);
+        }
+        data.events.putEvent(tracked);
     }
 
     private TrackedEvent amendEvent(TrackedEvent tracked, EventRevision revision) {
@@ -283,6 +301,7 @@ final class EventLifecycle {
         if (CommandTimes.getPlannedBeginMillis(amended.event()) == previousBeginMillis
                 && spec.getEndMillis() == previous.getEndMillis()
                 && spec.getRestoreWindowMillis() == previous.getRestoreWindowMillis()
+                && spec.getPrecoolMillis() == previous.getPrecoolMillis()
                 && spec.getActions().equals(previous.getActions())) {
             return amended;
         }
@@ -312,7 +331,7 @@ final class EventLifecycle {
         boolean isAdvanced = effectiveMillis < previousBeginMillis;
         Map<Long, RoaringBitmap> lowered = isAdvanced ? findLoweredLimits(amended, effectiveMillis) : Map.of();
 
-        UnaryOperator<Shadow> reissueCommand = shadow -> {
+        Function<Shadow, Shadow.Builder> reissueCommand = shadow -> {
             Shadow.Builder reissued = context.numberAsCommand(shadow.toBuilder())
                     .setEventRevision(spec.getRevision())
                     .setActions(spec.hasActions() ? spec.getActions() : shadow.getActions())
@@ -323,18 +342,31 @@ final class EventLifecycle {
             if (isBeginChanged) {
                 reissued.setNotBeforeMillis(beginMillis > context.timeMillis() ? beginMillis : 0);
             }
-            return reissued.build();
+            return reissued.clearPrecoolStartMillis();
         };
         RoaringBitmap remaining = assigned.clone();
         lowered.forEach((limitEndMillis, devices) -> {
-            data.shadows.reissueCommands(
+            reissueByType(
+                    spec,
                     RoaringBitmap.and(remaining, devices),
                     shadow -> reissueCommand.apply(
                             shadow.toBuilder().setLimitEndMillis(limitEndMillis).build()));
             remaining.andNot(devices);
         });
-        data.shadows.reissueCommands(remaining, reissueCommand);
+        reissueByType(spec, remaining, reissueCommand);
         return lowered.isEmpty() ? amended : amended.withReplacedLimits(lowered);
+    }
+
+    private void reissueByType(EventSpec spec, RoaringBitmap devices, Function<Shadow, Shadow.Builder> reissueCommand) {
+        RoaringBitmap thermostats = Precooling.filterDevices(data, spec, devices);
+        data.shadows.reissueCommands(
+                RoaringBitmap.andNot(devices, thermostats),
+                shadow -> reissueCommand.apply(shadow).build());
+        data.shadows.reissueCommands(thermostats, shadow -> {
+            Shadow.Builder command = reissueCommand.apply(shadow);
+            return command.setPrecoolStartMillis(Precooling.computeStartMillis(spec, command, context.timeMillis()))
+                    .build();
+        });
     }
 
     /** Returns the new limits of the devices whose present ones are too late for a begin at {@code beginMillis}. */

@@ -51,13 +51,14 @@ final class PeriodEditor {
                         .setEventId(curtailment.getEventId())
                         .setOccurrenceLogIndex(occurrenceLogIndex)
                         .setCommandIndex(logIndex)
-                        .setStartMillis(Math.max(timeMillis, curtailment.getNotBeforeMillis()))
+                        .setStartMillis(Math.max(timeMillis, Precooling.getNotBeforeMillis(curtailment)))
                         .setStartByMillis(curtailment.getStartByMillis())
                         .setLeaseStartMillis(curtailment.getLeaseStartMillis())
                         .setLeaseStaggerMillis(curtailment.getLeaseStaggerMillis())
                         .setRestoreStartMillis(curtailment.getRestoreStartMillis())
                         .setRestoreWindowMillis(curtailment.getRestoreWindowMillis())
-                        .setMaxEndMillis(curtailment.getLimitEndMillis())
+                        .setMaxEndMillis(Precooling.getMaxEndMillis(curtailment))
+                        .setIsPrecooling(curtailment.getPrecoolStartMillis() != 0)
                         .build(),
                 commanded));
         changedDevices.or(commanded);

@@ -81,10 +81,10 @@ final class RoundApplier {
         if (eligibility.hasOtherEvents()) {
             displaceDevices(added);
         }
-        cohorts.forEach((limitEndMillis, devices) ->
-                startByCohorts.forEach((startByMillis, members) -> data.shadows.commandDevices(
-                        RoaringBitmap.and(devices, members),
-                        createCurtailment(tracked, limitEndMillis, startByMillis))));
+        cohorts.forEach((limitEndMillis, devices) -> startByCohorts.forEach((startByMillis, members) -> commandDevices(
+                event.getSpec(),
+                RoaringBitmap.and(devices, members),
+                createCurtailment(tracked, limitEndMillis, startByMillis))));
         TrackedEvent changed = recordRound(tracked, added, released)
                 .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT));
         data.events.putEvent(
@@ -240,6 +240,16 @@ final class RoundApplier {
             data.events.putEvent(EventStore.recordRelease(
                     holder, displaced, AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT, context));
         }
+    }
+
+    private void commandDevices(EventSpec spec, RoaringBitmap devices, Shadow curtailment) {
+        RoaringBitmap thermostats = Precooling.filterDevices(data, spec, devices);
+        data.shadows.commandDevices(RoaringBitmap.andNot(devices, thermostats), curtailment);
+        data.shadows.commandDevices(
+                thermostats,
+                curtailment.toBuilder()
+                        .setPrecoolStartMillis(Precooling.computeStartMillis(spec, curtailment, context.timeMillis()))
+                        .build());
     }
 
     private Shadow createCurtailment(TrackedEvent tracked, long limitEndMillis, long startByMillis) {

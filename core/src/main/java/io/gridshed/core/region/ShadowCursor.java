@@ -101,7 +101,7 @@ public final class ShadowCursor implements DesiredStateView {
 
     @Override
     public long notBeforeMillis() {
-        return shadow.getNotBeforeMillis();
+        return Precooling.getNotBeforeMillis(shadow);
     }
 
     @Override
@@ -129,6 +129,9 @@ public final class ShadowCursor implements DesiredStateView {
         if (!isCurtailment()) {
             return null;
         }
+        if (shadow.getPrecoolStartMillis() != 0) {
+            return Precooling.ACTION;
+        }
         if (!shadow.getActions().equals(actionSettings)) {
             Arrays.fill(actions, null);
         }
@@ -147,7 +150,8 @@ public final class ShadowCursor implements DesiredStateView {
         long leaseEndMillis = DeviceOffsets.getLeaseEndMillis(
                 shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis(), shadow.getLeaseStaggerMillis());
         return Math.min(
-                leaseEndMillis, Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), shadow.getLimitEndMillis()));
+                leaseEndMillis,
+                Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), Precooling.getMaxEndMillis(shadow)));
     }
 
     private boolean isRamp() {

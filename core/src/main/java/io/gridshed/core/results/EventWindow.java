@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventRevision;
+import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.VerificationParameters;
@@ -54,6 +55,13 @@ public record EventWindow(long rampInStartMillis, long startMillis, long endMill
                 && times.getStartMillis() >= plannedBeginMillis) {
             beginMillis = plannedBeginMillis;
         }
+        // The ramp-in includes pre-cooling, so that its added load cannot raise the adjustment of a baseline.
+        beginMillis = occurrenceLogIndex == 0
+                ? Math.clamp(
+                        Precooling.getFirstStartMillis(event),
+                        beginMillis - Precooling.MAX_DURATION.toMillis() - MAX_RAMP_IN_POSTPONEMENT_MILLIS,
+                        beginMillis)
+                : beginMillis;
         boolean hasCurtailed = beginMillis < hardEndMillis && !event.wasFinishedBy(beginMillis - 1);
         long startMillis = roundDown(times.getStartMillis(), intervalMillis);
         long endMillis = roundUp(times.getEndMillis(), intervalMillis);

@@ -140,6 +140,32 @@ class CenterEventsTest {
     }
 
     @Test
+    void takesTheHardEndOfARegionThatRefusedSeveralExtensions() {
+        long endMillis = center.nowMillis + HOUR_MILLIS;
+        submitCreation(createEvent(100));
+        center.deliverEvents("north", "south");
+        for (int hours : List.of(2, 1)) {
+            center.submitRequest(OperatorRequest.newBuilder()
+                    .setAmendEvent(
+                            AmendEvent.newBuilder().setEventId("E1").setEndMillis(endMillis + hours * HOUR_MILLIS)));
+        }
+        center.deliverEvents("south");
+
+        center.applyEntry(CenterEntry.newBuilder()
+                .setEventDelivered(EventDelivered.newBuilder()
+                        .setEventId("E1")
+                        .setRegion("north")
+                        .setCellId(center.getCell("north").getHeader().getCellId())
+                        .setDeliveredRevision(3)
+                        .setAppliedRevision(1)
+                        .setCancelHardEndMillis(endMillis)));
+        cancelEvent(0);
+        center.deliverEvents("south");
+
+        assertThat(getHardEndMillis()).isEqualTo(endMillis);
+    }
+
+    @Test
     void keepsTheHardEndUntilEveryRegionHasTheCancel() {
         long plannedEndMillis = center.nowMillis + HOUR_MILLIS;
         submitCreation(createEvent(100));

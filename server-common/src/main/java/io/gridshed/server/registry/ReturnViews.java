@@ -55,7 +55,8 @@ public final class ReturnViews {
                 limits.getMaxReboundWatts() == 0 ? null : toMegawatts(limits.getMaxReboundWatts()),
                 limits.getMaxRampWattsPerMinute() == 0 ? null : toMegawatts(limits.getMaxRampWattsPerMinute()),
                 actions.hasSetpointOffsetTenthsCelsius() ? actions.getSetpointOffsetTenthsCelsius() / 10.0 : null,
-                actions.hasCyclingOffPercent() ? actions.getCyclingOffPercent() : null);
+                actions.hasCyclingOffPercent() ? actions.getCyclingOffPercent() : null,
+                spec.getPrecoolMillis() == 0 ? null : spec.getPrecoolMillis() / 1000);
         return shape.equals(LoadShape.NONE) ? null : shape;
     }
 

@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * P4: once a cancel is acknowledged for a region, no reply to a later request and no later push carries the event's
  * curtailment, no device applies one after the delivery window, and every reachable device that holds one applies a
- * newer state within {@link RunFacts#RELEASE_TIMEOUT_MICROS}.
+ * newer state within {@link RunFacts#RELEASE_TIMEOUT_MICROS}. One that has applied the release returns by the acknowledged hard end.
  */
 final class CancelDeliveryChecker extends PromiseChecker {
     private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
@@ -24,15 +24,20 @@ final class CancelDeliveryChecker extends PromiseChecker {
 
     private final boolean[] isReported;
 
+    /** By when each device that is curtailed, and has applied a release of a cancelled event, must return; or 0. */
+    private final long[] returnMicros;
+
     CancelDeliveryChecker(RunFacts facts) {
         super(Promise.P4, facts);
         hasNewerInTransit = new boolean[facts.devices.getCount()];
         isReported = new boolean[facts.devices.getCount()];
+        returnMicros = new long[facts.devices.getCount()];
     }
 
     @Override
     void checkDeviceRow(int device, DeviceLogRow row) {
         checkRelease(device, row.timeMicros() - row.lagMicros());
+        trackReturn(device, row);
         LoggedCommand command = row.command();
         switch (row.kind()) {
             case TRANSMITTED -> {
@@ -59,6 +64,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
     void finishCheck() {
         for (int device = 0; device < hasNewerInTransit.length; device++) {
             checkRelease(device, facts.endMicros);
+            checkReturn(device, facts.endMicros - RunFacts.TRANSIT_MICROS);
             EventFacts event = facts.deviceStates.curtailmentEvent[device];
             if (event != null
                     && facts.deviceStates.holdsCurtailment[device]
@@ -67,6 +73,39 @@ final class CancelDeliveryChecker extends PromiseChecker {
                             device, event.getCancelAcknowledgedMicros(facts.devices.getRegions(device)))) {
                 countUndecidedCase();
             }
+        }
+    }
+
+    private void trackReturn(int device, DeviceLogRow row) {
+        LoggedCommand command = row.command();
+        EventFacts event = facts.deviceStates.curtailmentEvent[device];
+        if (row.kind() == DeviceLogKind.CURTAILMENT_ENDED
+                || row.kind() == DeviceLogKind.REBOOTED
+                || row.kind() == DeviceLogKind.APPLIED) {
+            checkReturn(device, row.timeMicros() - row.lagMicros());
+        }
+        if (row.kind() == DeviceLogKind.APPLIED
+                && command != null
+                && !command.isCurtailment()
+                && event != null
+                && event.equals(facts.findEvent(command.eventId()))
+                && facts.deviceStates.isCurtailing[device]) {
+            long hardEndMicros = event.findCancelHardEndMicros(facts.devices.getRegions(device));
+            returnMicros[device] = hardEndMicros == RunFacts.NEVER
+                    ? 0
+                    : Math.max(hardEndMicros, row.timeMicros()) + RunFacts.SERVER_SKEW_MICROS;
+        }
+    }
+
+    private void checkReturn(int device, long nowMicros) {
+        long dueMicros = returnMicros[device];
+        returnMicros[device] = 0;
+        if (dueMicros != 0) {
+            checkCase(
+                    nowMicros <= dueMicros,
+                    () ->
+                            "device_id=%s has its release, but is curtailed at time_us=%d, after the hard end of the cancel"
+                                    .formatted(facts.devices.getDeviceId(device), nowMicros));
         }
     }
 

@@ -48,6 +48,7 @@ final class EventFacts {
     private final Set<String> eventRegions = new HashSet<>();
 
     private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
+    private final Set<String> cancelRequestIds = new HashSet<>();
 
     /** The attempts of each request that names an end and was not refused. */
     private final List<List<OperatorRecord>> endRequests = new ArrayList<>();
@@ -101,6 +102,19 @@ final class EventFacts {
                 .filter(region -> eventRegions.isEmpty() || eventRegions.contains(region))
                 .mapToLong(region -> cancelMicrosByRegion.getOrDefault(region, RunFacts.NEVER))
                 .max()
+                .orElse(RunFacts.NEVER);
+    }
+
+    /**
+     * Returns the hard end with which the event's only cancel was acknowledged for {@code regions}. With several cancels, a
+     * device may hold the ramp of one whose response shows the shorter ramp of another.
+     */
+    long findCancelHardEndMicros(List<String> regions) {
+        return committedAttempts.stream()
+                .filter(attempt -> cancelRequestIds.equals(Set.of(attempt.requestId()))
+                        && attempt.effectiveRegions().containsAll(regions))
+                .mapToLong(attempt -> resolveTime(attempt.hardEndMicros()))
+                .min()
                 .orElse(RunFacts.NEVER);
     }
 
@@ -179,6 +193,7 @@ final class EventFacts {
     }
 
     private void addCancel(OperatorRecord attempt) {
+        cancelRequestIds.add(attempt.requestId());
         cancelSentMicros = Math.min(cancelSentMicros, attempt.sentMicros());
         if (RunFacts.isCommitted(attempt)) {
             attempt.effectiveRegions()

@@ -24,8 +24,10 @@ import io.gridshed.simulator.scenario.OperatorStep;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,13 @@ final class EventRequests extends RequestSource {
     static final List<String> FEEDERS = List.of("feeder-a", "feeder-b");
 
     private static final long MAX_RAMP_SECONDS = 30;
+    private static final long MAX_LIMITED_RAMP_SECONDS = 720;
+    private static final long MAX_SHAPED_WINDOW_SECONDS = 60;
+    private static final long PRECOOL_SECONDS = 40;
     private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(2);
 
     private final List<String> submittedEventIds = new ArrayList<>();
+    private final Set<String> rampLimitedEventIds = new HashSet<>();
 
     EventRequests(Dependencies dependencies) {
         super(dependencies);
@@ -58,6 +64,11 @@ final class EventRequests extends RequestSource {
         };
         Instant end = drawEnd();
         Instant start = random.drawBoolean(0.2) ? context.getNow().plusSeconds(random.nextLong(20)) : null;
+        boolean isPrecooled = hasLoadShapes() && random.drawBoolean(0.3);
+        if (isPrecooled) {
+            start = context.getNow().plusSeconds(PRECOOL_SECONDS);
+            end = end.plusSeconds(PRECOOL_SECONDS);
+        }
         List<TargetStep> steps =
                 random.drawBoolean(0.4) ? drawSteps(requireNonNullElse(start, context.getNow()), end) : null;
         var request = new EventRequest(
@@ -68,12 +79,20 @@ final class EventRequests extends RequestSource {
                 steps == null ? start : null,
                 end,
                 null,
-                random.nextLong(20),
+                random.nextLong(hasLoadShapes() ? MAX_SHAPED_WINDOW_SECONDS : 20),
                 null,
                 random.nextInt(49, 52),
                 /* confirm= */ true,
                 /* expectedRegions= */ null,
-                steps);
+                steps,
+                drawLimitMegawatts(),
+                drawLimitMegawatts(),
+                /* setpointOffsetCelsius= */ null,
+                /* cyclingOffPercent= */ null,
+                isPrecooled ? Long.valueOf(PRECOOL_SECONDS) : null);
+        if (request.maxRampMwPerMinute() != null) {
+            rampLimitedEventIds.add(eventId);
+        }
         SimulatedOperator.Change change = operator.sendChange(
                 Description.ofEvent(OperatorRecord.SUBMIT_EVENT, eventId, scope.getValue())
                         .withSchedule(request.end(), request.steps()),
@@ -82,6 +101,17 @@ final class EventRequests extends RequestSource {
         submittedEventIds.add(eventId);
         model.events.addSchedule(eventId, steps);
         model.events.addEnd(change.operation, eventId, requireNonNull(request.end()));
+    }
+
+    /** A quarter of the runs have limits on the return of load, and pre-cooling. */
+    private boolean hasLoadShapes() {
+        return context.parameters().snapshotIntervalCount() % 4 == 0;
+    }
+
+    private @Nullable Double drawLimitMegawatts() {
+        return hasLoadShapes() && random.nextBoolean()
+                ? Double.valueOf(Math.max(0.001, drawTargetMegawatts() / 4))
+                : null;
     }
 
     void amendEvent() {
@@ -149,7 +179,8 @@ final class EventRequests extends RequestSource {
     /** Checks an event that is cancelled in all of its regions, possibly with a ramp. */
     private void checkHardEnd(String site, EventSummary event) {
         Instant latestEnd = Comparators.max(event.start(), context.getNow())
-                .plusSeconds(MAX_RAMP_SECONDS)
+                .plusSeconds(
+                        rampLimitedEventIds.contains(event.eventId()) ? MAX_LIMITED_RAMP_SECONDS : MAX_RAMP_SECONDS)
                 .plus(MAX_CLOCK_ERROR);
         context.observer()
                 .checkModelCase(

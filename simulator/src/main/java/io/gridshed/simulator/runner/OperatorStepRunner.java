@@ -104,7 +104,12 @@ final class OperatorStepRunner {
                         submit.priority(),
                         /* confirm= */ true,
                         /* expectedRegions= */ null,
-                        toTargetSteps(submit.steps()));
+                        toTargetSteps(submit.steps()),
+                        submit.maxReboundMw(),
+                        submit.maxRampMwPerMinute(),
+                        /* setpointOffsetCelsius= */ null,
+                        /* cyclingOffPercent= */ null,
+                        submit.precoolSeconds());
                 yield List.of(new RepeatableRequest(
                         requestId,
                         step,

@@ -74,7 +74,10 @@ public sealed interface OperatorStep {
             @JsonProperty("end_at_s") Double endAtSeconds,
             @JsonProperty("restore_window_s") @Nullable Long restoreWindowSeconds,
             @JsonProperty("ramp_in_s") @Nullable Long rampInSeconds,
-            @Nullable Integer priority)
+            @Nullable Integer priority,
+            @Nullable Double maxReboundMw,
+            @Nullable Double maxRampMwPerMinute,
+            @JsonProperty("precool_s") @Nullable Long precoolSeconds)
             implements OperatorStep {
         public SubmitEvent {
             checkPresent("event_id", eventId);

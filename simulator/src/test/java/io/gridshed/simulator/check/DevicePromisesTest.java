@@ -349,6 +349,16 @@ class DevicePromisesTest {
         }
 
         @Test
+        void detectsRampThatOutlastsTheAcknowledgedHardEnd() {
+            createCurtailedHistory(1000)
+                    .setResponseHardEnd(160)
+                    .cancelEvent(100, HistoryBuilder.ALL_REGIONS)
+                    .deliverCommand(101, "n1", createRelease(11))
+                    .addRow(200, "n1", CURTAILMENT_ENDED)
+                    .assertViolates("after the hard end of the cancel", Promise.P4);
+        }
+
+        @Test
         void detectsRampThatExtendsTheCurtailment() {
             createCurtailedHistory(1000)
                     .deliverCommand(600, "n1", createRelease(11))

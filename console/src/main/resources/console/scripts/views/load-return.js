@@ -1,0 +1,34 @@
+/** @file The return of an event's load, against its limits. */
+
+import { formatQuantity } from "../core/format.js";
+import { renderCallout, renderProperties } from "./components.js";
+
+/**
+ * @param {Api.LoadReturn | undefined} loadReturn
+ * @param {Api.LoadShape | undefined} shape
+ */
+export function renderLoadReturn(loadReturn, shape) {
+  if (!loadReturn) {
+    return undefined;
+  }
+  /** @type {(valueMw: number, limitMw?: number) => string} */
+  const formatPower = (valueMw, limitMw) =>
+    `${formatQuantity(valueMw, valueMw)} MW${limitMw === undefined ? "" : `; the limit is ${formatPower(limitMw)}`}`;
+  const excesses = Object.entries({
+    "the rebound limit": loadReturn.rebound_excess_mw,
+    "the ramp limit": loadReturn.ramp_excess_mw_per_minute,
+    "the ramp limit, if all leases expire,": loadReturn.lease_excess_mw_per_minute,
+  });
+  for (const [feeder, excessMw] of Object.entries(loadReturn.feeder_excess_mw)) {
+    excesses.push([`the limit of feeder ${feeder}`, excessMw]);
+  }
+  return [
+    renderProperties([
+      ["Peak rebound", formatPower(loadReturn.peak_rebound_mw, shape?.max_rebound_mw)],
+      ["Return per minute", formatPower(loadReturn.ramp_mw_per_minute, shape?.max_ramp_mw_per_minute)],
+    ]),
+    excesses
+      .filter(([, excessMw]) => excessMw > 0)
+      .map(([limit, excessMw]) => renderCallout("warning", `The return exceeds ${limit} by ${formatPower(excessMw)}.`)),
+  ];
+}

@@ -1,0 +1,91 @@
+package io.gridshed.core.region;
+
+import static io.gridshed.core.region.RegionFixture.START_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.protocol.message.Action;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Devices 0, 4, 8 and 12 are thermostats. The event starts at minute 30, and pre-cools from minute 10. */
+class PrecoolingTest {
+    private final RegionFixture region = RegionFixture.createRegion(1, 16);
+
+    @BeforeEach
+    void selectDevices() {
+        region.addRestriction(RegionFixture.createExemption("medical", "d8"));
+        region.reportOptOut(12, 1, true);
+        region.deliverEvent(createSpec(1));
+        region.advanceTo(toMillis(10));
+        region.applyRound(region.planRound("E1", RoaringBitmap.bitmapOfRange(0, 16), new RoaringBitmap())
+                .setNotBeforeMillis(toMillis(30)));
+    }
+
+    @Test
+    void precoolsOnlyEligibleThermostatsAndThenCurtailsThemFromTheStart() {
+        assertThat(listPrecoolingDevices()).containsExactly(0, 4);
+        assertThat(region.getDesiredState(0).notBeforeMillis()).isEqualTo(toMillis(10));
+        assertThat(region.getDesiredState(1).notBeforeMillis()).isEqualTo(toMillis(30));
+        IntStream.rangeClosed(11, 29).forEach(minute -> region.advanceTo(toMillis(minute)));
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(toMillis(30));
+
+        region.advanceTo(toMillis(30) - ControlTiming.HANDOVER_LEAD.toMillis());
+
+        assertThat(region.getDesiredState(0).action()).isEqualTo(new Action.SetpointOffset(20));
+        assertThat(region.getDesiredState(0).notBeforeMillis()).isEqualTo(toMillis(30));
+        assertThat(region.getDesiredState(0).expiresAtMillis()).isGreaterThan(toMillis(39));
+        assertThat(region.state.isWorkDue(region.nowMillis)).isFalse();
+    }
+
+    @Test
+    void catchesUpOnTheSwitchAndARenewalAfterAnOutage() {
+        region.advanceTo(toMillis(40));
+        region.advanceTo(toMillis(40));
+
+        assertThat(listPrecoolingDevices()).isEmpty();
+        assertThat(region.getDesiredState(1).expiresAtMillis()).isGreaterThan(toMillis(49));
+        assertThat(region.state.isWorkDue(region.nowMillis)).isFalse();
+    }
+
+    @Test
+    void endsAtOnceAtAnExemptionAndAtACancelWithARamp() {
+        region.addRestriction(RegionFixture.createExemption("later", "d4"));
+        assertThat(listPrecoolingDevices()).containsExactly(0);
+
+        region.deliverEvent(createSpec(2).setIsCancelled(true).setCancelRampMillis(60_000));
+        assertThat(region.getDesiredState(0).action()).isEqualTo(Action.RELEASE);
+    }
+
+    @Test
+    void staysInTheRampInOfTheResultAfterAnAmendHasEndedIt() {
+        region.advanceTo(toMillis(15));
+        region.deliverEvent(createSpec(2).clearPrecoolMillis());
+
+        assertThat(listPrecoolingDevices()).isEmpty();
+        EventWindow window = EventWindow.computeWindow(region.getEvent("E1"), 60);
+        assertThat(window.rampInStartMillis()).isEqualTo(toMillis(10));
+        assertThat(window.startMillis()).isEqualTo(toMillis(30));
+    }
+
+    private List<Integer> listPrecoolingDevices() {
+        return IntStream.range(0, 16)
+                .filter(deviceIndex -> region.getDesiredState(deviceIndex).action() instanceof Action.Precondition)
+                .boxed()
+                .toList();
+    }
+
+    private static EventSpec.Builder createSpec(int revision) {
+        return RegionFixture.createSpec("E1", revision)
+                .setStartMillis(toMillis(30))
+                .setPrecoolMillis(20 * 60_000);
+    }
+
+    private static long toMillis(int minute) {
+        return START_MILLIS + minute * 60_000L;
+    }
+}

@@ -1,0 +1,35 @@
+package io.gridshed.simulator.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each case also runs without its limit, which the true load must then exceed. */
+class ControlledReturnTest {
+    private static final int DEVICE_COUNT = 20_000;
+
+    @Test
+    void keepsTheTrueReboundWithinTheLimitsOfTheEventAndOfItsFeeders() {
+        ReturnStudy.Rebound controlled = createStudy(1).runRebound(true);
+        ReturnStudy.Rebound uncontrolled = createStudy(1).runRebound(false);
+
+        assertThat(controlled.peakRatio()).isLessThan(1);
+        assertThat(controlled.feederPeakRatios()).allMatch(ratio -> ratio < 1);
+        assertThat(controlled.comfortViolationCount()).isZero();
+        assertThat(uncontrolled.peakRatio()).isGreaterThan(1);
+        assertThat(uncontrolled.feederPeakRatios()).allMatch(ratio -> ratio > 1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsTheTrueRampOfTwoEventsWithinTheLimitOfTheFleet(ReturnStudy.Stop stop) {
+        assertThat(createStudy(0.2).runRamp(stop, 0.25, true).peakRatio()).isBetween(0.3, 1.0);
+        assertThat(createStudy(0.2).runRamp(stop, 0.25, false).peakRatio()).isGreaterThan(1);
+    }
+
+    private static ReturnStudy createStudy(double eventHours) {
+        return new ReturnStudy(LoopFleet.PHYSICAL, DEVICE_COUNT, 1, eventHours, 0);
+    }
+}
