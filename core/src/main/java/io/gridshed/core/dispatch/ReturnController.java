@@ -60,11 +60,10 @@ final class ReturnController {
         RoundMeasurement measurement =
                 entry.getControllerState().getReboundMeasurementsList().getLast();
         ReturnForecast.Builder forecast = updateForecast(measurement);
-        if (ReturnLimitShares.isControlled(spec)
-                && event.getCancelMillis() == 0
+        if (event.getCancelMillis() == 0
                 && nowMillis < dueTimes.getHardEndMillis()
                 && !event.assignedDevices().isEmpty()) {
-            entry.setReleasedDevices(Bitmaps.encodeBitmap(selectReleases(measurement, findHeldDevices(forecast))));
+            entry.setReleasedDevices(Bitmaps.encodeBitmap(ReturnLimitShares.isControlled(spec) ? selectReleases(measurement, findHeldDevices(forecast)) : findDevicesDueByLimit()));
         }
         entry.getControllerStateBuilder().setReturnForecast(forecast);
     }
@@ -130,7 +129,13 @@ final class ReturnController {
         return held;
     }
 
-    /** Returns the devices that are due, and those that can go early. None can while the shed is unknown. */
+    /** Without these releases, the devices of one round would return together at a duration limit within the restore window. */
+private RoaringBitmap findDevicesDueByLimit() {
+RoaringBitmap limited = RoaringBitmap.or(state.getLimitCohorts(spec.getEventId()).headMap(dueTimes.getHardEndMillis()).values().iterator());
+return Bitmaps.filterBitmap(RoaringBitmap.and(limited, event.assignedDevices()), deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= nowMillis);
+}
+
+/** Returns the devices that are due, and those that can go early. None can while the shed is unknown. */
     private RoaringBitmap selectReleases(RoundMeasurement measurement, RoaringBitmap held) {
         RoaringBitmap assigned = event.assignedDevices();
         RoaringBitmap due =
@@ -191,9 +196,9 @@ final class ReturnController {
                 .mapToDouble(change -> change.releasedDevices().getCardinality()
                         * (1 - Math.pow((nowMillis - change.timeMillis()) / delayMillis, 2)))
                 .sum();
-        return deviceCount
-                / getFinalCount()
-                * event.controllerState().getReturnForecast().getPresentReturnWatts();
+        // A steady rate of releases adds as much load as earlier ones give back, so its delay hides nothing.
+double steadyFraction = 2.0 / 3 * Math.min(delayMillis, (double) (nowMillis - spec.getEndMillis())) / dueTimes.windowMillis();
+return Math.max(0, deviceCount / getFinalCount() - steadyFraction) * event.controllerState().getReturnForecast().getPresentReturnWatts();
     }
 
     private ReturnModel.Schedule createSchedule() {

@@ -230,9 +230,8 @@ public final class RoundPlanner {
                             nowMillis)
                     .addPlan(event, inputs, round);
         }
-        // It never falls, because each change commands every assigned device again.
-        round.getControllerStateBuilder()
-                .setLeaseStaggerMillis(Math.max(
+        // The stagger never falls, because each change commands every assigned device again.
+        round.getControllerStateBuilder().setHasOwnAction(spec.getPrecoolMillis() > 0 || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions()))).setLeaseStaggerMillis(Math.max(
                         event.controllerState().getLeaseStaggerMillis(),
                         new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis((double)
                                 round.getControllerState().getReturnForecast().getPresentReturnWatts())));

@@ -141,8 +141,7 @@ public final class EventParticipants {
                 event.selectedDevices().isEmpty()
                         ? 0
                         : Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
-                firstIntervals,
-                usedHoldoutCounts);
+                firstIntervals, usedHoldoutCounts, Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
     }
 
     public int countPages() {

@@ -12,13 +12,14 @@ import java.util.List;
  * @param unfinishedIntervalCount the intervals of the window that had not ended at the version's cut
  * @param firstIntervals by stratum, the offset of the first interval that is measured; empty without strata
  * @param usedHoldoutCounts by stratum, the devices of the minimum holdout that the event selected; empty without strata
+ * @param hasPrecooling true if the ramp-in has added load, and so serves for no same-day adjustment; otherwise absent
  */
 public record EventFacts(
         int rampInIntervalCount,
         int rampOutIntervalCount,
         int unfinishedIntervalCount,
         List<Integer> firstIntervals,
-        List<Integer> usedHoldoutCounts) {
+        List<Integer> usedHoldoutCounts, @Nullable Boolean hasPrecooling) {
     public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
 
     public EventFacts {
@@ -29,7 +30,9 @@ public record EventFacts(
                 rampOutIntervalCount);
     }
 
-    /**
+    public EventFacts(int rampInIntervalCount, int rampOutIntervalCount, int unfinishedIntervalCount, List<Integer> firstIntervals, List<Integer> usedHoldoutCounts) { this(rampInIntervalCount, rampOutIntervalCount, unfinishedIntervalCount, firstIntervals, usedHoldoutCounts, null); }
+
+/**
      * Returns the offset from which {@code stratum} is measured. A late stratum is measured from its survey. The second part of a
      * divided stratum has its number plus the number of strata.
      */
@@ -49,6 +52,6 @@ public record EventFacts(
     }
 
     EventFacts withFinishedWindow() {
-        return new EventFacts(rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts);
+        return new EventFacts(rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts, hasPrecooling);
     }
 }
