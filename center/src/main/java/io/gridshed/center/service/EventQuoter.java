@@ -372,8 +372,10 @@ public final class EventQuoter {
                     "The capacity omits devices rated at %.3f MW that have not reported since their region started. They join the event when they do.",
                     RegionViews.toMegawatts(quoted.getUnreportedRatedWatts())));
         }
-        if (quoted.hasActions() || quoted.getPrecoolMillis() > 0) { caveats.add("The capacity and the rebound are those of the default action, without pre-cooling."); }
-if (plans.stream().anyMatch(EventPlan::getIsCommandLimited)) {
+        if (quoted.hasActions() || quoted.getPrecoolMillis() > 0) {
+            caveats.add("The capacity and the rebound are those of the default action, without pre-cooling.");
+        }
+        if (plans.stream().anyMatch(EventPlan::getIsCommandLimited)) {
             caveats.add("The limit on commanded load bounds this capacity. An amend can raise that limit.");
         }
         if (plans.stream().anyMatch(plan -> plan.getUnmeasuredFraction() > MAX_UNMEASURED_FRACTION)) {

@@ -63,7 +63,10 @@ final class ReturnController {
         if (event.getCancelMillis() == 0
                 && nowMillis < dueTimes.getHardEndMillis()
                 && !event.assignedDevices().isEmpty()) {
-            entry.setReleasedDevices(Bitmaps.encodeBitmap(ReturnLimitShares.isControlled(spec) ? selectReleases(measurement, findHeldDevices(forecast)) : findDevicesDueByLimit()));
+            entry.setReleasedDevices(Bitmaps.encodeBitmap(
+                    ReturnLimitShares.isControlled(spec)
+                            ? selectReleases(measurement, findHeldDevices(forecast))
+                            : findDevicesDueByLimit()));
         }
         entry.getControllerStateBuilder().setReturnForecast(forecast);
     }
@@ -130,12 +133,17 @@ final class ReturnController {
     }
 
     /** Without these releases, the devices of one round would return together at a duration limit within the restore window. */
-private RoaringBitmap findDevicesDueByLimit() {
-RoaringBitmap limited = RoaringBitmap.or(state.getLimitCohorts(spec.getEventId()).headMap(dueTimes.getHardEndMillis()).values().iterator());
-return Bitmaps.filterBitmap(RoaringBitmap.and(limited, event.assignedDevices()), deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= nowMillis);
-}
+    private RoaringBitmap findDevicesDueByLimit() {
+        RoaringBitmap limited = RoaringBitmap.or(state.getLimitCohorts(spec.getEventId())
+                .headMap(dueTimes.getHardEndMillis())
+                .values()
+                .iterator());
+        return Bitmaps.filterBitmap(
+                RoaringBitmap.and(limited, event.assignedDevices()),
+                deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= nowMillis);
+    }
 
-/** Returns the devices that are due, and those that can go early. None can while the shed is unknown. */
+    /** Returns the devices that are due, and those that can go early. None can while the shed is unknown. */
     private RoaringBitmap selectReleases(RoundMeasurement measurement, RoaringBitmap held) {
         RoaringBitmap assigned = event.assignedDevices();
         RoaringBitmap due =
@@ -197,8 +205,10 @@ return Bitmaps.filterBitmap(RoaringBitmap.and(limited, event.assignedDevices()),
                         * (1 - Math.pow((nowMillis - change.timeMillis()) / delayMillis, 2)))
                 .sum();
         // A steady rate of releases adds as much load as earlier ones give back, so its delay hides nothing.
-double steadyFraction = 2.0 / 3 * Math.min(delayMillis, (double) (nowMillis - spec.getEndMillis())) / dueTimes.windowMillis();
-return Math.max(0, deviceCount / getFinalCount() - steadyFraction) * event.controllerState().getReturnForecast().getPresentReturnWatts();
+        double steadyFraction =
+                2.0 / 3 * Math.min(delayMillis, (double) (nowMillis - spec.getEndMillis())) / dueTimes.windowMillis();
+        return Math.max(0, deviceCount / getFinalCount() - steadyFraction)
+                * event.controllerState().getReturnForecast().getPresentReturnWatts();
     }
 
     private ReturnModel.Schedule createSchedule() {

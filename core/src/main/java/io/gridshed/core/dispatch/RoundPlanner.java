@@ -231,7 +231,10 @@ public final class RoundPlanner {
                     .addPlan(event, inputs, round);
         }
         // The stagger never falls, because each change commands every assigned device again.
-        round.getControllerStateBuilder().setHasOwnAction(spec.getPrecoolMillis() > 0 || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions()))).setLeaseStaggerMillis(Math.max(
+        round.getControllerStateBuilder()
+                .setHasOwnAction(spec.getPrecoolMillis() > 0
+                        || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions())))
+                .setLeaseStaggerMillis(Math.max(
                         event.controllerState().getLeaseStaggerMillis(),
                         new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis((double)
                                 round.getControllerState().getReturnForecast().getPresentReturnWatts())));

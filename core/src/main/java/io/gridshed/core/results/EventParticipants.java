@@ -11,6 +11,7 @@ import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
+import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -141,7 +142,9 @@ public final class EventParticipants {
                 event.selectedDevices().isEmpty()
                         ? 0
                         : Math.clamp(Math.ceilDiv(window.endMillis() - cutMillis, intervalMillis), 0, windowCount),
-                firstIntervals, usedHoldoutCounts, Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
+                firstIntervals,
+                usedHoldoutCounts,
+                Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
     }
 
     public int countPages() {

@@ -66,7 +66,9 @@ final class DeviceInputs {
             flags.add(ResultFlag.FAULTY_METER);
             Arrays.fill(eventDayValues, MISSING);
         }
-if (Boolean.TRUE.equals(parameters.resolveEventFacts().hasPrecooling())) { excludeAdjustmentIntervals(calendar, new IntervalRange(-positions.windowStart(), 0)); }
+        if (Boolean.TRUE.equals(parameters.resolveEventFacts().hasPrecooling())) {
+            excludeAdjustmentIntervals(calendar, new IntervalRange(-positions.windowStart(), 0));
+        }
         List<IntervalRange> longRows = readings.listLongRows(calendar.eventDay, comparedRange);
         if (!participant.resolveCurtailedSpans().isEmpty()) {
             int windowCount = windowGridValues.length;

@@ -3,6 +3,7 @@ package io.gridshed.core.verification;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the control log says about an event besides its window and its participants.
@@ -19,7 +20,8 @@ public record EventFacts(
         int rampOutIntervalCount,
         int unfinishedIntervalCount,
         List<Integer> firstIntervals,
-        List<Integer> usedHoldoutCounts, @Nullable Boolean hasPrecooling) {
+        List<Integer> usedHoldoutCounts,
+        @Nullable Boolean hasPrecooling) {
     public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
 
     public EventFacts {
@@ -30,9 +32,22 @@ public record EventFacts(
                 rampOutIntervalCount);
     }
 
-    public EventFacts(int rampInIntervalCount, int rampOutIntervalCount, int unfinishedIntervalCount, List<Integer> firstIntervals, List<Integer> usedHoldoutCounts) { this(rampInIntervalCount, rampOutIntervalCount, unfinishedIntervalCount, firstIntervals, usedHoldoutCounts, null); }
+    public EventFacts(
+            int rampInIntervalCount,
+            int rampOutIntervalCount,
+            int unfinishedIntervalCount,
+            List<Integer> firstIntervals,
+            List<Integer> usedHoldoutCounts) {
+        this(
+                rampInIntervalCount,
+                rampOutIntervalCount,
+                unfinishedIntervalCount,
+                firstIntervals,
+                usedHoldoutCounts,
+                null);
+    }
 
-/**
+    /**
      * Returns the offset from which {@code stratum} is measured. A late stratum is measured from its survey. The second part of a
      * divided stratum has its number plus the number of strata.
      */
@@ -52,6 +67,7 @@ public record EventFacts(
     }
 
     EventFacts withFinishedWindow() {
-        return new EventFacts(rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts, hasPrecooling);
+        return new EventFacts(
+                rampInIntervalCount, rampOutIntervalCount, 0, firstIntervals, usedHoldoutCounts, hasPrecooling);
     }
 }

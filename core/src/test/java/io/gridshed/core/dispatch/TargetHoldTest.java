@@ -12,6 +12,7 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Runs the planner on constant loads that obey at once, so that a count of devices is a shed. */
@@ -446,9 +446,6 @@ class TargetHoldTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Devices whose rotation falls after the event's end all return at their duration limit",
-            withExceptions = AssertionError.class)
     void spreadsTheReturnsAtADurationLimitInsideTheRestoreWindow() {
         putProgram(Program.newBuilder().setMaxEventDurationMillis(1_000_000));
         enrollChargers();
@@ -457,6 +454,12 @@ class TargetHoldTest {
                 .setEndMillis(region.nowMillis + 800_000)
                 .setRestoreWindowMillis(500_000));
         runRounds(80, 100);
+        while (region.nowMillis < limitEndMillis - 10_000) {
+            region.advanceRound(100);
+            RoundEntry entry = region.planner.measureRebound(region.getEvent("E1"), region.nowMillis);
+            assertThat(Bitmaps.decodeBitmap(entry.getReleasedDevices())).hasSizeLessThan(12);
+            region.applyRound(entry);
+        }
 
         assertThat(region.getEvent("E1").assignedDevices())
                 .filteredOn(

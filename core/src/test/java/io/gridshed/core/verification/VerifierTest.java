@@ -76,16 +76,18 @@ class VerifierTest {
 
     @Test
     void takesNoAdjustmentFromTheLoadOfPrecooling() {
-friday.addTreated((daysAgo, hour) -> daysAgo == 0 && (hour == 14 || hour == 15) ? 9000 : STANDARD.getWattHours(daysAgo, hour));
-friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of());
-assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isGreaterThan(2007);
+        friday.addTreated((daysAgo, hour) ->
+                daysAgo == 0 && (hour == 14 || hour == 15) ? 9000 : STANDARD.getWattHours(daysAgo, hour));
+        friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of());
+        assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isGreaterThan(2007);
 
-friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of(), /* hasPrecooling= */ true);
+        friday.eventFacts = new EventFacts(2, 0, 0, List.of(), List.of(), /* hasPrecooling= */ true);
 
-assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isEqualTo(2007);
-}
+        assertThat(friday.computeRow(CAISO_10_IN_10).shedWh()).isEqualTo(2007);
+    }
 
-@Test void leavesTheProfileUnadjustedIfTheRatioHasNoDenominator() {
+    @Test
+    void leavesTheProfileUnadjustedIfTheRatioHasNoDenominator() {
         friday.addTreated((daysAgo, hour) -> daysAgo > 0 && hour < 16 ? 0 : STANDARD.getWattHours(daysAgo, hour));
 
         assertThat(friday.computeRow(ERCOT_8_OF_10).flags()).containsExactly(ResultFlag.UNADJUSTED);
