@@ -27,7 +27,7 @@ final class FleetModel {
     private static final double MAXIMUM_GAIN_ERROR = 0.15;
 
     // These are indexed by device type.
-    private final LateRatio[] lateRatios = new LateRatio[DeviceType.ALL.size()];
+    private final double[] lateRatios = new double[DeviceType.ALL.size()];
     private final List<TypeModel> typeModels = new ArrayList<>();
     private final List<Optional<SettlingCurve>> settlingCurves = new ArrayList<>();
 
@@ -73,10 +73,9 @@ final class FleetModel {
             lateRatios[type.ordinal()] = states.stream()
                     .flatMap(state -> state.getLateRatiosList().stream())
                     .filter(ratio -> ratio.getDeviceType().equals(type.name()))
-                    .map(LateResponse::createSuccessor)
+                    .mapToDouble(LateRatio::getRatio)
                     .findFirst()
-                    .orElseGet(() ->
-                            LateRatio.newBuilder().setDeviceType(type.name()).build());
+                    .orElse(1);
             settlingCurves.add(states.stream()
                     .flatMap(state -> state.getSettlingList().stream())
                     .filter(settling -> settling.getDeviceType().equals(type.name()))
@@ -93,8 +92,8 @@ final class FleetModel {
         return typeModels.get(type.ordinal());
     }
 
-    /** Returns the {@link LateResponse} with which an event starts. */
-    LateRatio getLateRatio(DeviceType type) {
+    /** Returns the newest precise {@link LateCalibration#ratio}, or 1. */
+    double getLateRatio(DeviceType type) {
         return lateRatios[type.ordinal()];
     }
 

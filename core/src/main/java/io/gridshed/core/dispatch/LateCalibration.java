@@ -25,7 +25,7 @@ record LateCalibration(double ratio, double standardError) {
     private static final double MAXIMUM_RATIO = 2;
 
     /** The shed that the late reports show, and the one that rounds had predicted for their times. */
-    record Reports(double measuredWatts, double variance, double predictedWatts, double meanAgeMillis) {}
+    record Reports(double measuredWatts, double variance, double predictedWatts) {}
 
     /** @param samples of the type's late strata, with their reported power */
     static Reports compareReports(
@@ -36,7 +36,7 @@ record LateCalibration(double ratio, double standardError) {
             DispatchSettings settings) {
         // Only rounds log their predictions.
         if (samples.isEmpty() || !event.isRunning()) {
-            return new Reports(0, 0, 0, 0);
+            return new Reports(0, 0, 0);
         }
         NavigableMap<Long, Float> predictions = listPredictions(event, type);
         long pointMillis = ApplianceTimes.getPeriodMillis(settings) / (2 * HALF_WINDOW_POINT_COUNT + 1);
@@ -44,7 +44,6 @@ record LateCalibration(double ratio, double standardError) {
         double variance = 0;
         double totalPredictedWatts = 0;
         double pointCount = 0;
-        double totalAgeMillis = 0;
         for (StratumSample sample : samples) {
             Moments controls = sample.controlPower;
             Cohorts.Shed curtailed = sample.curtailed.estimateShed(controls.getMean(), 0);
@@ -66,15 +65,10 @@ record LateCalibration(double ratio, double standardError) {
                                     .floorEntry(timeMillis + point * pointMillis)
                                     .getValue();
                     pointCount += deviceCount;
-                    totalAgeMillis += (double) deviceCount * (double) (nowMillis - timeMillis);
                 }
             }
         }
-        return new Reports(
-                measuredWatts,
-                variance,
-                totalPredictedWatts / Math.max(1, pointCount),
-                totalAgeMillis / Math.max(1, pointCount));
+        return new Reports(measuredWatts, variance, totalPredictedWatts / Math.max(1, pointCount));
     }
 
     /** Returns the posterior, with this calibration as the prior. */

@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.dispatch.proto.LateRatio;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.Telemetry;
@@ -13,6 +14,8 @@ import java.util.Map;
  * so the estimate, the settling model and the plan treat every stratum alike. See journal/late-telemetry.md.
  */
 record OpenLoopStrata(Map<DeviceType, OpenLoopType> types) {
+    /** A later event starts from a calibration that is this precise. */
+    private static final double MAXIMUM_LEARNED_ERROR = 0.05;
 
     /** Modifies {@code samples}, which are parallel to the strata of {@code index}. */
     static OpenLoopStrata imputeReports(
@@ -49,8 +52,11 @@ record OpenLoopStrata(Map<DeviceType, OpenLoopType> types) {
             OpenLoopType predicted = types.get(type);
             round.getMeasurementBuilder()
                     .addLatePredictedWatts(predicted == null ? 0 : (float) predicted.getLatePredictedWatts());
-            if (predicted != null) {
-                round.getControllerStateBuilder().addLateRatios(predicted.getLateRatio());
+            if (predicted != null && predicted.getCalibration().standardError() <= MAXIMUM_LEARNED_ERROR) {
+                round.getControllerStateBuilder()
+                        .addLateRatios(LateRatio.newBuilder()
+                                .setDeviceType(type.name())
+                                .setRatio((float) predicted.getCalibration().ratio()));
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.ResponsePredictor.Prediction;
-import io.gridshed.core.dispatch.proto.LateRatio;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.selection.Telemetry;
@@ -27,7 +26,7 @@ final class OpenLoopType {
     private final EventIndex index;
     private final List<StratumSample> samples;
     private final ResponsePredictor predictor;
-    private final LateRatio lateRatio;
+    private final LateCalibration calibration;
     private double latePredictedWatts;
 
     OpenLoopType(
@@ -47,13 +46,12 @@ final class OpenLoopType {
                 .toArray();
         double loadRatio =
                 measuredIndexes.length == 0 ? strata.getSurveyedLoadRatio(type) : measureLoadRatio(measuredIndexes);
-        long eventAgeMillis = nowMillis - new AssignmentHistory(event, index, settings).getInitialBeginMillis();
         predictor = new ResponsePredictor(
                 type,
                 streamStrata(Telemetry.PROMPT).mapToObj(samples::get).toList(),
                 model,
                 Math.max(MINIMUM_LOAD_RATIO, loadRatio),
-                eventAgeMillis,
+                nowMillis - new AssignmentHistory(event, index, settings).getInitialBeginMillis(),
                 settings);
         streamStrata(Telemetry.NONE).forEach(i -> {
             imputeControls(samples.get(i), getDesign(i).getRatedWatts(), loadRatio);
@@ -62,19 +60,6 @@ final class OpenLoopType {
                     * (measuredIndexes.length == 0 ? UNKNOWN_LOAD_ERROR_RATIO : getPriorErrorRatio(samples.get(i)));
         });
 
-        // The prior stays fixed during an event, since its logged predictions include it.
-        LateRatio previous = event.controllerState().getLateRatiosList().stream()
-                .filter(ratio -> ratio.getDeviceType().equals(type.name()))
-                .findAny()
-                .orElseGet(() -> model.getLateRatio(type));
-        lateRatio = imputeLateStrata(event, previous, eventAgeMillis, nowMillis, settings);
-    }
-
-    /** Returns {@code previous} with what this round has learned. */
-    private LateRatio imputeLateStrata(
-            RegionEvent event, LateRatio previous, long eventAgeMillis, long nowMillis, DispatchSettings settings) {
-        double periodMillis = (double) ApplianceTimes.getPeriodMillis(settings);
-        double priorRatio = LateResponse.interpolatePrior(previous, (double) eventAgeMillis / periodMillis);
         List<StratumSample> lateSamples =
                 streamStrata(Telemetry.LATE).mapToObj(samples::get).toList();
         LateCalibration.Reports reports = LateCalibration.compareReports(event, type, lateSamples, nowMillis, settings);
@@ -83,29 +68,27 @@ final class OpenLoopType {
         double priorErrorWatts = 0;
         double magnitudeWatts = 0;
         for (int i = 0; i < predictedWatts.length; i++) {
-            latePredictedWatts += priorRatio * predictedWatts[i];
+            latePredictedWatts += predictedWatts[i];
             magnitudeWatts += Math.abs(predictedWatts[i]);
             priorErrorWatts += Math.abs(predictedWatts[i]) * getPriorErrorRatio(lateSamples.get(i));
         }
-        LateCalibration calibration = new LateCalibration(
-                        1, Math.max(TRANSFER_ERROR_RATIO, priorErrorWatts / Math.max(1, magnitudeWatts)))
+        calibration = new LateCalibration(
+                        model.getLateRatio(type),
+                        Math.max(TRANSFER_ERROR_RATIO, priorErrorWatts / Math.max(1, magnitudeWatts)))
                 .addReports(reports, latePredictedWatts);
         for (int i = 0; i < predictedWatts.length; i++) {
-            scaleShed(lateSamples.get(i), priorRatio * calibration.ratio());
-            lateSamples.get(i).predictionErrorWatts =
-                    Math.abs(predictedWatts[i]) * priorRatio * calibration.standardError();
+            scaleShed(lateSamples.get(i), calibration.ratio());
+            lateSamples.get(i).predictionErrorWatts = Math.abs(predictedWatts[i]) * calibration.standardError();
         }
-        return LateResponse.recordCalibration(
-                previous, calibration, ((double) eventAgeMillis - reports.meanAgeMillis()) / periodMillis);
     }
 
-    /** Returns the shed of the devices that report late, before this event's reports correct it. */
+    /** Returns the shed of the devices that report late, before {@link #getCalibration} is applied. */
     double getLatePredictedWatts() {
         return latePredictedWatts;
     }
 
-    LateRatio getLateRatio() {
-        return lateRatio;
+    LateCalibration getCalibration() {
+        return calibration;
     }
 
     private double measureLoadRatio(int[] stratumIndexes) {
