@@ -11,6 +11,7 @@ import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.KnownColumns;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.results.ResultVersionChains;
@@ -34,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeviceFileParserTest {
     private static final String HEADER =
             "device_id,region,device_type,rated_kw,feeder,comfort_min,comfort_max,program\n";
+
+    private static final String CONNECTOR_HEADER = "device_id,region,device_type,rated_kw,connector,vendor_group\n";
 
     @Test
     void convertsKilowattsAndComfortLimits() throws IOException {
@@ -295,6 +298,22 @@ class DeviceFileParserTest {
 
         assertThat(parseFile(content, 100_000)).hasSize(1000);
         assertThatThrownBy(() -> parseFile(content, 90_000)).hasMessageContainingAll("heap", "split");
+    }
+
+    @Test
+    void recordsWhoEnforcesTheExpiry() throws IOException {
+        assertThat(parseFile(CONNECTOR_HEADER
+                        + "a,north,ev_charger,7,Chargers,\nb,north,thermostat,3,acme,g1\nc,north,battery,5,,\n"))
+                .extracting(device -> ExpiryEnforcer.ALL.get(device.getExpiryEnforcer()) + " " + device.getConnector()
+                        + " " + device.getVendorGroup())
+                .containsExactly("EQUIPMENT chargers ", "VENDOR acme g1", "DEVICE  ");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"acne,'',connector add", "chargers,'',only device_type=ev_charger", "'',g1,vendor_group"})
+    void refusesAnImpossibleConnector(String connector, String group, String expectedMessage) {
+        assertThatThrownBy(() -> parseFile(CONNECTOR_HEADER + "a,north,battery,5," + connector + "," + group + "\n"))
+                .hasMessageContainingAll("devices.csv", expectedMessage);
     }
 
     private static String createRows(int rowCount) {

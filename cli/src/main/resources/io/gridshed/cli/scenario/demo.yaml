@@ -16,11 +16,13 @@ fleet:
   opted_out_fraction: 0.015
   permanently_offline_fraction: 0.05
   load_model: statistical
+  vendor_clouds:
+    - {name: cloud, fraction: 1, requests_per_s: 50, batch_size: 1000, command_delay_s: 1, telemetry_interval_s: 15}
   device_types:
-    thermostat:   {fraction: 0.55, load_kw_mean: 1.6, shed_kw_mean: 0.8, shed_kw_sigma: 0.1, active_fraction: 1.0}
+    thermostat:   {fraction: 0.55, load_kw_mean: 1.6, shed_kw_mean: 0.8, shed_kw_sigma: 0.1, active_fraction: 1.0, transports: {coap: 0.95, vendor_cloud: 0.05}}
     water_heater: {fraction: 0.30, load_kw_mean: 4.0, shed_kw_mean: 4.0, shed_kw_sigma: 0.1, active_fraction: 0.08}
     battery:      {fraction: 0.05, load_kw_mean: 0.0, shed_kw_mean: 2.5, shed_kw_sigma: 0.1, active_fraction: 1.0}
-    ev_charger:   {fraction: 0.10, load_kw_mean: 6.4, shed_kw_mean: 6.4, shed_kw_sigma: 0.1, active_fraction: 0.05}
+    ev_charger:   {fraction: 0.10, load_kw_mean: 6.4, shed_kw_mean: 6.4, shed_kw_sigma: 0.1, active_fraction: 0.05, transports: {coap: 0.7, ocpp: 0.3}}
 telemetry: {interval_s: 15, history_h: 0}
 network:
   device_links:

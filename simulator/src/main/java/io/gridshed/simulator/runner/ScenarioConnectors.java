@@ -84,10 +84,14 @@ public record ScenarioConnectors(Scenario scenario) {
                 .sum();
     }
 
-    /** A replicated cell gets a spare process. */
+    /** A scenario with faults of connectors gets a spare process. */
     private int countProcesses(Transport transport, String region) {
         int requiredCount = new ConnectionCounts(scenario.getFleetDefinition())
                 .countConnectorProcesses(transport, region, ConnectionBudget.readOpenFileLimit());
-        return requiredCount > 0 && scenario.cluster().nodesPerRegion() > 1 ? requiredCount + 1 : requiredCount;
+        return requiredCount > 0
+                        && scenario.timeline().stream()
+                                .anyMatch(step -> step.source().findValue("connector") != null)
+                ? requiredCount + 1
+                : requiredCount;
     }
 }

@@ -1,0 +1,268 @@
+package io.gridshed.connector.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.connector.api.AttachedDevice;
+import io.gridshed.connector.api.DeviceListener;
+import io.gridshed.connector.api.DeviceProfile;
+import io.gridshed.connector.api.Directive;
+import io.gridshed.core.time.TimeSource;
+import io.gridshed.gateway.link.LinkStream;
+import io.gridshed.gateway.link.proto.CellNode;
+import io.gridshed.gateway.link.proto.ConnectorBatch;
+import io.gridshed.gateway.link.proto.CurrentState;
+import io.gridshed.gateway.link.proto.DeviceRequest;
+import io.gridshed.gateway.link.proto.DeviceResponse;
+import io.gridshed.gateway.link.proto.LinkCommand;
+import io.gridshed.gateway.link.proto.LinkFailure;
+import io.gridshed.gateway.link.proto.LinkStatus;
+import io.gridshed.gateway.link.proto.LinkSync;
+import io.gridshed.gateway.link.proto.NodeBatch;
+import io.gridshed.protocol.message.DeviceType;
+import io.gridshed.protocol.message.MeteringKind;
+import io.gridshed.protocol.message.NodeAddress;
+import io.gridshed.protocol.message.SequenceNumber;
+import io.gridshed.server.cluster.ClusterLayout;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The link's rules, against scripted nodes in simulated time. */
+class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final DeviceProfile PROFILE =
+            new DeviceProfile("charger", "north", DeviceType.EV_CHARGER, 7000, MeteringKind.METERED, 0, "", 0);
+
+    private final ClusterConfig config =
+            new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 3, 0, 300).createConfig(7000);
+    private final ConnectorLink link = new ConnectorLink(config, "north", this, this, new SimpleMeterRegistry());
+    private final Map<NodeAddress, Consumer<NodeBatch>> controlListeners = new HashMap<>();
+    private final Map<NodeAddress, LinkSync> lastSyncs = new HashMap<>();
+    private final Set<NodeAddress> silentNodes = new HashSet<>();
+    private final AttachedDevice device = link.attachDevice(PROFILE, this);
+
+    /** The answer to a sync, or null for none. */
+    private DeviceResponse.Builder syncResponse;
+
+    private long nowMillis;
+    private int changeCount;
+    private boolean isRemoved;
+
+    @Test
+    void hasNoDirectiveBeforeASyncAndThenKeepsTheHighestNumber() {
+        runFor(1000);
+        pushCommand(createCurtailment(5));
+        assertThat(device.findDirective()).isEmpty();
+        assertThat(changeCount).isZero();
+
+        answerSyncs(createRelease(4, 0), 5000);
+        pushCommand(createRelease(3, 0));
+
+        assertThat(device.findDirective().orElseThrow().sequenceNumber().index())
+                .isEqualTo(5);
+    }
+
+    @Test
+    void withholdsAStaleCurtailmentUntilItIsReadAgain() {
+        answerSyncs(createCurtailment(5), 1000);
+        assertThat(device.findDirective()).isPresent();
+        syncResponse = null;
+        runFor(EquipmentAttachment.SEND_TIMEOUT_MILLIS);
+        int earlierChangeCount = changeCount;
+
+        assertThat(device.findDirective()).isEmpty();
+        answerSyncs(createCurtailment(5), 1000);
+
+        assertThat(changeCount).isGreaterThan(earlierChangeCount);
+        assertThat(device.findDirective()).isPresent();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,E1,100000,100000", "true,E1,900000,600000", "true,E2,100000,0", "false,E1,100000,0"})
+    void letsARampOnlyShortenTheConfirmedCurtailmentOfItsEvent(
+            boolean isConfirmed, String eventId, long releaseMillis, long expectedEndMillis) {
+        answerSyncs(createCurtailment(5), 1000);
+        device.findDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
+        LinkCommand.Builder release =
+                createRelease(6, START_MILLIS + releaseMillis).setEventId(eventId);
+
+        pushCommand(release);
+        assertThat(device.findDirective().filter(Directive::isCurtailment)).isEmpty();
+        answerSyncs(release, 1000);
+
+        assertThat(device.findDirective().orElseThrow().endMillis())
+                .isEqualTo(expectedEndMillis == 0 ? 0 : START_MILLIS + expectedEndMillis);
+    }
+
+    @Test
+    void endsACurtailmentWhileTheLinksThreadIsPaused() {
+        answerSyncs(createCurtailment(5), 1000);
+
+        nowMillis += 600_000;
+
+        assertThat(device.findDirective()).contains(Directive.createRelease(new SequenceNumber(1, 5), "E1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyContinuesACurtailmentAfterItsStartBy(boolean isConfirmed) {
+        answerSyncs(createCurtailment(5).setStartByMs(START_MILLIS + 20_000), 1000);
+        device.findDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
+
+        runFor(60_000);
+
+        assertThat(device.findLastDirective().orElseThrow().isCurtailment()).isEqualTo(isConfirmed);
+    }
+
+    @Test
+    void reportsOnlyWhatTheAdapterHasReported() {
+        answerSyncs(createCurtailment(5), 30_000);
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus()).isEqualTo(LinkStatus.getDefaultInstance());
+
+        device.confirmDirective(device.findLastDirective().orElseThrow());
+        device.reportPower(300, /* isCurtailing= */ true);
+        runFor(30_000);
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus().getIndex()).isEqualTo(5);
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus().getPowerW()).isEqualTo(300);
+
+        runFor(60_000);
+        assertThat(lastSyncs.get(getRankedNode(0)).getStatus().hasPowerW()).isFalse();
+    }
+
+    @Test
+    void usesTheDevicesOwnPrimaryAndStandby() {
+        answerSyncs(createRelease(4, 0), 1000);
+        assertThat(Maps.transformValues(lastSyncs, LinkSync::getIsPrimary))
+                .isEqualTo(Map.of(getRankedNode(0), true, getRankedNode(1), false));
+
+        silentNodes.add(getRankedNode(0));
+        lastSyncs.clear();
+        runFor(3000);
+
+        assertThat(Maps.transformValues(lastSyncs, LinkSync::getIsPrimary))
+                .isEqualTo(Map.of(getRankedNode(1), true, getRankedNode(2), false));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LINK_FAILURE_REFUSED", "LINK_FAILURE_SUPERSEDED"})
+    void releasesADeviceThatItLoses(LinkFailure failure) {
+        answerSyncs(createCurtailment(5), 1000);
+
+        syncResponse = DeviceResponse.newBuilder().setFailure(failure);
+        runFor(30_000);
+
+        assertThat(isRemoved).isTrue();
+        assertThat(device.findDirective().orElseThrow().isCurtailment()).isFalse();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        throw new AssertionError("The link must not read the wall clock");
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return nowMillis * 1_000_000;
+    }
+
+    @Override
+    public void handleDirectiveChange(AttachedDevice changed) {
+        changeCount++;
+    }
+
+    @Override
+    public void handleRemoval(AttachedDevice removed) {
+        isRemoved = true;
+    }
+
+    @Override
+    public LinkStream<ConnectorBatch> openStream(
+            CellNode node, Lane lane, Consumer<NodeBatch> batchListener, Runnable closeListener) {
+        NodeAddress address = NodeAddress.parseAddress(node.getDeviceAddress());
+        if (lane == Lane.CONTROL) {
+            controlListeners.put(address, batchListener);
+        }
+        return new LinkStream<>() {
+            @Override
+            public boolean isReady() {
+                return !silentNodes.contains(address);
+            }
+
+            @Override
+            public void sendBatch(ConnectorBatch batch) {
+                NodeBatch.Builder answer = createBatch();
+                for (DeviceRequest request : batch.getRequestsList()) {
+                    if (request.hasSync() && syncResponse != null) {
+                        lastSyncs.put(address, request.getSync());
+                        answer.addResponses(syncResponse.setRequestId(request.getRequestId()));
+                    }
+                }
+                batchListener.accept(answer.build());
+            }
+
+            @Override
+            public void closeStream() {}
+        };
+    }
+
+    private NodeAddress getRankedNode(int rank) {
+        return ClusterConfig.createNodeList(config.nodes(), "north").getRankedNode(PROFILE.deviceId(), rank);
+    }
+
+    private NodeBatch.Builder createBatch() {
+        return NodeBatch.newBuilder()
+                .setIsServing(true)
+                .setRegionTimeMs(START_MILLIS + nowMillis)
+                .setConnectorTimeMs(nowMillis);
+    }
+
+    private static LinkCommand.Builder createCurtailment(long index) {
+        return createRelease(index, 0).setChargingLimitW(0).setExpiresAtMs(START_MILLIS + 600_000);
+    }
+
+    private static LinkCommand.Builder createRelease(long index, long releaseAtMillis) {
+        return LinkCommand.newBuilder()
+                .setEpoch(1)
+                .setIndex(index)
+                .setEventId("E1")
+                .setReleaseAtMs(releaseAtMillis);
+    }
+
+    private void answerSyncs(LinkCommand.Builder command, long durationMillis) {
+        syncResponse =
+                DeviceResponse.newBuilder().setCurrent(CurrentState.newBuilder().setCommand(command));
+        runFor(durationMillis);
+    }
+
+    private void pushCommand(LinkCommand.Builder command) {
+        controlListeners
+                .get(getRankedNode(0))
+                .accept(createBatch()
+                        .addResponses(DeviceResponse.newBuilder()
+                                .setDeviceId(PROFILE.deviceId())
+                                .setPush(command.setWriteByMs(nowMillis + 200)))
+                        .build());
+        runFor(100);
+    }
+
+    private void runFor(long durationMillis) {
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 10) {
+            if (syncResponse != null && syncResponse.hasCurrent()) {
+                syncResponse.getCurrentBuilder().setRegionTimeMs(START_MILLIS + nowMillis);
+            }
+            link.runOnce();
+        }
+    }
+}
