@@ -47,6 +47,7 @@ Each entry records a design decision or a run: the problem, the options with the
 ## Device protocol
 
 - [Commanding a vendor's cloud](vendor-clouds.md)
+- [A link for equipment that does not speak the device protocol](connector-link.md)
 - [Reaching a device that loses both of its nodes](lost-nodes.md)
 - [CoAP or MQTT as the main transport](device-transports.md)
 - [Device wire protocol and session handshake](device-wire-protocol.md)

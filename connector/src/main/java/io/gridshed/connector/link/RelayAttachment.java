@@ -20,13 +20,16 @@ import io.gridshed.protocol.message.UploadReply;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.Uplink;
 
-/** Relays the messages of a device that follows the device protocol. A curtailment keeps the node's send window. */
+/** Relays the messages of a device that follows the device protocol. */
 final class RelayAttachment extends Attachment {
     /** As long as a node pushes to a silent device. */
     private static final int SESSION_TIMEOUT_MILLIS = 600_000;
 
-    /** The device gives up on a sync after 5 s. */
-    private static final int MAX_SYNC_ATTEMPT_COUNT = 4;
+    /** Repeating a sync for longer would only add to an overload, since the device repeats it too. */
+    private static final int MAX_SYNC_RETRY_MILLIS = 1500;
+
+    /** How long after the node's send window a command may be in transit through this process. */
+    private static final int MAX_TRANSIT_MILLIS = 500;
 
     /** Leaves the MQTT thread time to write a reply. */
     private static final int MIN_WRITE_MARGIN_MILLIS = 20;
@@ -57,7 +60,7 @@ final class RelayAttachment extends Attachment {
         switch (message) {
             case Uplink.Sync sync -> {
                 syncMillis = context.thread().getNowMillis();
-                relaySync(sync, replies, 1);
+                relaySync(sync, replies, syncMillis + MAX_SYNC_RETRY_MILLIS);
             }
             case Uplink.PushResponse response ->
                 sendStatus(recordStatus(response.confirmation().status()));
@@ -107,7 +110,7 @@ final class RelayAttachment extends Attachment {
                         endpoint.deviceIndex(),
                         command.state(),
                         command.deliverByMillis(),
-                        message.getWriteByMs() * 1_000_000);
+                        (message.getWriteByMs() + MAX_TRANSIT_MILLIS) * 1_000_000);
     }
 
     @Override
@@ -117,7 +120,7 @@ final class RelayAttachment extends Attachment {
         }
     }
 
-    private void relaySync(Uplink.Sync sync, MqttBackend.ReplySender replies, int attemptNumber) {
+    private void relaySync(Uplink.Sync sync, MqttBackend.ReplySender replies, long retryDeadlineMillis) {
         SyncRequest request = sync.request();
         LinkStatus.Builder status = recordStatus(request.status());
         var _ = syncWithPrimary(
@@ -128,14 +131,14 @@ final class RelayAttachment extends Attachment {
                                 .setIsUrgent(request.roundTripMillis() == 0))
                 .thenAccept(answer -> {
                     CurrentState current = answer.response().getCurrent();
-                    long writeByMillis = current.getCommand().getWriteByMs();
+                    long writeByMillis = current.getCommand().getWriteByMs() + MAX_TRANSIT_MILLIS;
                     if (answer.response().hasCurrent()
                             && context.thread().getNowMillis() + MIN_WRITE_MARGIN_MILLIS < writeByMillis) {
                         replies.sendReply(
                                 new Downlink.SyncResponse(sync.requestId(), createReply(request, current)),
                                 writeByMillis * 1_000_000);
-                    } else if (attemptNumber < MAX_SYNC_ATTEMPT_COUNT && !isEnded()) {
-                        relaySync(sync, replies, attemptNumber + 1);
+                    } else if (context.thread().getNowMillis() < retryDeadlineMillis && !isEnded()) {
+                        relaySync(sync, replies, retryDeadlineMillis);
                     } else {
                         replies.sendReply(
                                 new Downlink.SyncResponse(sync.requestId(), UNAVAILABLE),

@@ -105,6 +105,13 @@ final class HistoryBuilder {
                         ""));
     }
 
+    HistoryBuilder addConnectorDevice(String deviceId, String transport) {
+        history.appendRow(
+                HistoryTables.DEVICES,
+                new DeviceRow(deviceId, "north", "north-feeder", "ev_charger", false, false, "", "", transport));
+        return this;
+    }
+
     HistoryBuilder addRow(double seconds, String deviceId, DeviceLogKind kind) {
         return addRow(seconds, deviceId, kind, null);
     }
@@ -372,7 +379,7 @@ final class HistoryBuilder {
         return this;
     }
 
-    private <T> HistoryBuilder addRecord(HistoryFile<T> file, T record) {
+    <T> HistoryBuilder addRecord(HistoryFile<T> file, T record) {
         history.appendRecord(file, record);
         return this;
     }

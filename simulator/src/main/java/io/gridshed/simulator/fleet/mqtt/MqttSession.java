@@ -37,6 +37,9 @@ public final class MqttSession {
     }
 
     public void closeSession() {
-        var _ = channel.close();
+        // A channel that got no file descriptor cannot be closed.
+        if (channel.isOpen()) {
+            var _ = channel.close();
+        }
     }
 }
