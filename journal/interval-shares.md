@@ -36,6 +36,7 @@ We developed on seeds 1 to 60, and ran these once. Readings have 300 s. Each cel
 
 An emergency keeps a bias of about +0.5%, and the event that it displaces of -0.4%. We suspect that a displaced device sheds less than a fresh one, and did not isolate it.
 The margin still assumes an error of 75% in `handover_seconds`, and is now up to 12% where the error is under 1%. Long rows and day-matching methods get no adjustment.
+Nor do the unsettled ramps: in `after_restore` with steady loads, the first event's ramp-out is -7.8% of its shed, against a true -11.0%. That timeline failed the test of ramps, and is tested for its windows only.
 `feeder_beside` was already at -1% before this change.
 
 ## Small fleets

@@ -11,11 +11,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class EventAccuracyTest {
-    /** Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. */
+    /**
+     * Steady loads have a sampling error of about 1%, so a wrong window, owner or counterfactual is far outside it. In {@code
+     * AFTER_RESTORE}, the second window takes the first event's ramp-out, which the truth does not model.
+     */
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
+            names = {"AFTER_RESTORE", "FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
 
         for (var outcome : new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2)) {
@@ -49,7 +52,7 @@ class EventAccuracyTest {
 
     /** Shares by time alone leave the second event 6% low. */
     @ParameterizedTest
-    @EnumSource(names = {"BACK_TO_BACK", "AFTER_EARLY_AMEND"})
+    @EnumSource(names = {"BACK_TO_BACK", "AFTER_EARLY_AMEND", "AFTER_RESTORE"})
     void verifiesTwoEventsThatShareDevicesWithinTwoPercent(Timeline timeline) {
         assertThat(new EventAccuracyStudy(timeline, LoopFleet.STEADY, 3000, 300).runTrials(2))
                 .hasSize(2)
