@@ -101,6 +101,8 @@ Each entry records a design decision or a run: the problem, the options with the
 - [A control group for every home, and an interval that holds for two controls](placebo-intervals.md)
 - [Why short events verified wrong](short-event-bias.md)
 - [Windows, shared intervals and one counterfactual](shared-intervals.md)
+- [Shares of an interval, and unbiased totals](interval-shares.md)
+- [Long rows stay whole](long-rows.md)
 - [What a result version stores](result-storage.md)
 - [Results of hundreds of feeder events](small-results.md)
 - [Results after a rebuild or restore, and views](results-after-a-loss.md)
