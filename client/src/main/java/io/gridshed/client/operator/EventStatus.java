@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unmeasuredRegions the regions whose shed is unknown. Unless this is empty, {@code measuredMw} is not the total.
  * @param measurementAgeMs of the oldest part of {@code measuredMw}
  * @param silentFraction the regions' {@code silent_fraction}, weighted by their shares; an unmeasured region counts as silent
- * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
+ * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings, or predicted
  * @param shortfallMw how far the target exceeds what the regions can deliver within the limit on commanded load
  * @param sustainableUntil until when at least 95% of the target holds; absent if {@code plan} is
  * @param plan the sum of the regions' plans; absent unless the event runs and each of its regions has one

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param measurementAgeMs the time since {@code measuredMw} was measured
  * @param silentFraction the share of the expected shed that belongs to silent devices, which {@code measuredMw} omits
  * @param capacityMw the most that the region could deliver now
- * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings
+ * @param estimatedMw the part of {@code measuredMw} that is estimated from run time and enrolled ratings, or predicted
  * @param settlingMw the expected further change of {@code measuredMw} from commands that were already sent
  * @param shortfallMw the part of the share that the capacity, or the limit on commanded load, does not cover
  * @param commandedMw the shed that the assigned devices should deliver, whatever they report

@@ -43,7 +43,7 @@ final class UsageCollector {
     /** A new device's history, which qualifies its meter and gives it a profile. */
     private static final Duration INITIAL_HISTORY = Duration.ofHours(24);
 
-    private static final Duration MAX_BACKLOG = Duration.ofHours(48);
+    private static final Duration MAX_BACKLOG = Duration.ofDays(2);
 
     private static final class Cursor {
         final AttachedDevice attachment;

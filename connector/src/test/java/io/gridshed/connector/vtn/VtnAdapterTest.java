@@ -20,6 +20,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.server.openadr.OpenAdrJson;
 import io.gridshed.server.openadr.Times;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -64,7 +65,7 @@ class VtnAdapterTest {
                 .startAdapter(new AdapterContext(
                         "acme",
                         "north",
-                        new InetSocketAddress("127.0.0.1", 0),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         300,
                         Mappers.JSON.createObjectNode(),
                         files,

@@ -68,7 +68,7 @@ class SimulatedCloudTest {
                 2,
                 false,
                 List.of(new ConnectorConfig("acme", ConnectorConfig.VENDOR_CLOUD_KIND, settings, List.of()))));
-        closer.register(fleet::close);
+        closer.register(fleet);
         vendor = new HttpVendorApi(URI.create(settings.path("url").asText()), "key", new SimpleMeterRegistry());
         closer.register(vendor::close);
     }

@@ -1,0 +1,109 @@
+package io.gridshed.simulator.check;
+
+import static io.gridshed.simulator.check.HistoryBuilder.ALL_REGIONS;
+import static io.gridshed.simulator.check.HistoryBuilder.createCurtailment;
+import static io.gridshed.simulator.check.HistoryBuilder.createRelease;
+import static io.gridshed.simulator.check.HistoryBuilder.toMicros;
+import static io.gridshed.simulator.history.DeviceLogKind.TRANSMITTED;
+
+import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.HistoryFile;
+import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.ServerFaultRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The device v1 is behind a vendor, and is curtailed from 12 s. */
+class VendorPromisesTest {
+    @Test
+    void allowsOnlyARequestThatWasInTransitToFollowANewerOne() {
+        createHistory()
+                .addRow(100, "v1", TRANSMITTED, createRelease(12))
+                .addRow(130, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .assertKeeps(Promise.P1);
+        createHistory()
+                .addRow(100, "v1", TRANSMITTED, createRelease(12))
+                .addRow(140, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .assertViolates("after a newer command", Promise.P1);
+    }
+
+    @Test
+    void requiresTheReleaseToReachTheVendorButNotTheDevice() {
+        createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRow(150, "v1", TRANSMITTED, createRelease(12))
+                .assertKeeps(Promise.P4);
+        createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRow(170, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("no release within 60 s", Promise.P4);
+    }
+
+    @Test
+    void countsThatTimeFromTheEndOfAnOutage() {
+        createCancelDuringOutage()
+                .addRow(250, "v1", TRANSMITTED, createRelease(12))
+                .assertKeeps(Promise.P4);
+        createCancelDuringOutage()
+                .addRow(270, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("no release within 60 s", Promise.P4);
+    }
+
+    @Test
+    void findsACurtailmentThatWasSentAfterTheCancel() {
+        createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRow(150, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(151, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("a curtailment after the cancel", Promise.P4);
+    }
+
+    @Test
+    void requiresAReleaseWhileAnExemptionIsPending() {
+        createHistory()
+                .exemptDevice(100, "v1", OperatorRecord.Outcome.PENDING)
+                .assertViolates("no release within 60 s", Promise.P6);
+    }
+
+    @Test
+    void findsAnExemptionThatIsAcknowledgedBeforeTheDeviceHasStopped() {
+        createHistory()
+                .exemptDevice(100, "v1", OperatorRecord.Outcome.ACKNOWLEDGED)
+                .addRow(100.5, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("after its exemption was acknowledged", Promise.P6);
+    }
+
+    @Test
+    void requiresNoReleaseForADeviceThatHasOptedOut() {
+        createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRow(110, "v1", DeviceLogKind.CURTAILMENT_ENDED)
+                .addRow(110, "v1", DeviceLogKind.OPTED_OUT)
+                .assertLegal();
+    }
+
+    private static HistoryBuilder createCancelDuringOutage() {
+        return createHistory()
+                .cancelEvent(100, ALL_REGIONS)
+                .addRecord(
+                        HistoryFile.SERVER_FAULTS,
+                        new ServerFaultRecord(
+                                toMicros(90),
+                                toMicros(200),
+                                DeviceStep.InterruptVendorCloud.ACTION,
+                                List.of(),
+                                List.of(),
+                                "acme"));
+    }
+
+    private static HistoryBuilder createHistory() {
+        return new HistoryBuilder(400)
+                .addConnectorDevice("v1", ConnectorConfig.VENDOR_CLOUD_KIND)
+                .submitEvent(10)
+                .addRound(10.5, "north", 1, "v1")
+                .deliverCommand(12, "v1", createCurtailment(10, 700))
+                .addRow(12, "v1", DeviceLogKind.CURTAILMENT_STARTED);
+    }
+}
