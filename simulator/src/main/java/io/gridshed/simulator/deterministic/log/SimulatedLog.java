@@ -3,6 +3,7 @@ package io.gridshed.simulator.deterministic.log;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.gridshed.archive.RecordingStateMachine;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.replication.AppliedEntry;
@@ -134,7 +135,10 @@ public final class SimulatedLog implements ReplicatedLog {
                 consensus.getLeaderId(),
                 disk.term,
                 applied.index(),
-                List.of());
+                Lists.transform(
+                        group.members.getMembersList(),
+                        member -> new LogPeer(
+                                member.getNodeId(), member.getHost(), member.getPort(), member.getIsVoter())));
     }
 
     @Override
