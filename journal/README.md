@@ -87,6 +87,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Detecting a site that starts from old disks](site-rollback.md)
 - [Backup and restore](backup-and-restore.md)
 - [A continuous archive](archive.md)
+- [Old readings in the archive](archived-readings.md)
 - [Events, versions and statements across a restore](restored-events.md)
 - [Upgrading a running cluster](upgrade.md)
 
