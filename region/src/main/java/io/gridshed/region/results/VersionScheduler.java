@@ -151,7 +151,7 @@ final class VersionScheduler {
                 .forEach(key -> sealedQueue.scheduleEvent(key, nowMillis));
     }
 
-    /** Returns nothing once the final version is due, since the sweep then suffices. */
+    /** Returns nothing from one restatement interval after the final version on, since the sweep then suffices. */
     private OptionalLong findNextCheckMillis(Candidate event, long nowMillis) {
         long finalMillis = event.window.endMillis() + settings.finalDelayS() * 1000L;
         OptionalLong nextMillis = LongStream.of(
@@ -159,6 +159,7 @@ final class VersionScheduler {
                         Math.min(
                                 finalMillis,
                                 getLastCheckMillis(event.eventId) + settings.restatementIntervalS() * 1000L),
+                        getPublicationMillis(event.eventId) + settings.restatementIntervalS() * 1000L,
                         finalMillis,
                         retryMillis.getOrDefault(event.eventId, 0L))
                 .filter(timeMillis -> timeMillis > nowMillis)
@@ -181,12 +182,12 @@ final class VersionScheduler {
     }
 
     private long getLastCheckMillis(String eventId) {
+        return Math.max(lastChecks.getOrDefault(eventId, Check.NONE).timeMillis, getPublicationMillis(eventId));
+    }
+
+    private long getPublicationMillis(String eventId) {
         PublishedVersion newest = Iterables.getLast(store.getVersions(eventId), null);
-        return newest == null
-                ? 0
-                : Math.max(
-                        lastChecks.getOrDefault(eventId, Check.NONE).timeMillis,
-                        newest.getManifest().publishedAt().toEpochMilli());
+        return newest == null ? 0 : newest.getManifest().publishedAt().toEpochMilli();
     }
 
     private Candidate createCandidate(RegionEvent event) {

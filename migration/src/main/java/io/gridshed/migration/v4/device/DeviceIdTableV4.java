@@ -88,7 +88,7 @@ public final class DeviceIdTableV4 {
         return Arrays.copyOfRange(page, start + 1, start + 1 + page[start]);
     }
 
-    /** Returns the index of {@code id}, and adds it first if it is new. It must satisfy valid. */
+    /** Returns the index of {@code id}, and adds it first if it is new. */
     public int addId(String id) {
         byte[] bytes = id.getBytes(UTF_8);
         checkArgument(
