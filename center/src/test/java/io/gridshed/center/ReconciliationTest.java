@@ -16,6 +16,7 @@ import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.RequestRunner;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.PageRequest;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.AmendRequest;
@@ -37,6 +38,7 @@ import io.gridshed.core.center.CenterRecovery;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.dispatch.proto.DispatchAlarm;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
+import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RegionInputs;
 import io.gridshed.core.region.proto.ControlResult;
@@ -270,6 +272,49 @@ class ReconciliationTest {
 
         assertThatThrownBy(() -> createEmergency(center, scope)).hasMessageContaining("regions=[south] are cut off");
         assertThat(north.events).isEmpty();
+    }
+
+    @Test
+    void sharesTheRampLimitAndTakesTheLongestWindowsThatARegionNeeds() {
+        north.returnForecast =
+                ReturnForecast.newBuilder().setRampWindowMillis(900_000).build();
+        south.returnForecast = ReturnForecast.newBuilder()
+                .setReboundWindowMillis(5 * 3_600_000)
+                .build();
+
+        var _ = createEmergency(services, Scope.ALL);
+
+        EventSpec spec = north.events.get("E1");
+        assertThat(spec.getReturnLimits().getMinWindowMillis()).isEqualTo(900_000);
+        assertThat(spec.getRestoreWindowMillis())
+                .as("the cap for feeder limits")
+                .isEqualTo(2 * 3_600_000);
+        assertThat(spec.getRampShareWattsPerMinute() + south.events.get("E1").getRampShareWattsPerMinute())
+                .isBetween(999_999_000L, 1_000_000_000L);
+    }
+
+    @Test
+    void refusesAReboundLimitThatThePlansExceed() {
+        north.returnForecast =
+                ReturnForecast.newBuilder().setReboundExcessWatts(250_000).build();
+        EventRequest request = Mappers.JSON.convertValue(
+                Map.of("target_mw", 1, "duration_s", 3600, "max_rebound_mw", 0.5), EventRequest.class);
+
+        assertThatThrownBy(() -> services.events().previewEvent(request)).hasMessageContaining("by 0.250 MW");
+        assertThatThrownBy(() -> services.events().createEvent(createCaller("create"), request))
+                .hasMessageContaining("max_rebound_mw=0.5 cannot be met");
+        assertThat(north.events).isEmpty();
+    }
+
+    @Test
+    void deliversAnImmediateCancelAfterALimitedOne() {
+        var _ = createEmergency(services, Scope.ALL);
+        var _ = services.events().cancelEvent(createCaller("first"), "E1", new CancelRequest(null, null));
+        assertThat(north.events.get("E1").getIsCancelRampLimited()).isTrue();
+
+        var _ = services.events().cancelEvent(createCaller("second"), "E1", new CancelRequest(null, null, true));
+
+        assertThat(north.events.get("E1").getIsCancelRampLimited()).isFalse();
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.RoundMeasurement;
 import io.gridshed.core.plan.proto.EventPlan;
+import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
@@ -57,6 +58,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
     public volatile Runnable beforeQuote = () -> {};
     final Semaphore statusCalls = new Semaphore(0);
     volatile RoundMeasurement measurement = RoundMeasurement.getDefaultInstance();
+    volatile ReturnForecast returnForecast = ReturnForecast.getDefaultInstance();
     public volatile double capacityWatts = 1e6;
 
     public volatile boolean isReachable = true;
@@ -251,6 +253,7 @@ public final class ScriptedRegion extends RegionControlServiceGrpc.RegionControl
                 .setSustainedCapacityWatts(capacityWatts)
                 .setExpectedCapacityWatts(capacityWatts)
                 .addDurationMillis(1)
+                .setReturnForecast(returnForecast)
                 .addShedWatts(0)
                 .build();
     }

@@ -28,6 +28,9 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
     /** A restore window takes at most this part of the free budget. The rest is for a higher target, later events and cancels. */
     private static final double RESERVED_FRACTION = 0.5;
 
+    /** It gets this part of the share even if none is free, so that a brief overlap does not curtail homes for hours. */
+    private static final double MIN_RESERVED_FRACTION = 0.1;
+
     private static final double OWN_LIMIT_FRACTION = 0.8;
 
     /** A load that returns evenly over {@code windowMillis}. */
@@ -57,7 +60,10 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                 computeWindowMillis(watts, RESERVED_FRACTION * getShareWatts()));
         double freeWatts = getShareWatts() - sumOtherPeakWatts(new Ramp(spec.getEndMillis(), windowMillis, watts));
         return computeWindowMillis(
-                watts, Math.min(RESERVED_FRACTION * freeWatts, OWN_LIMIT_FRACTION * getOwnLimitWatts()));
+                watts,
+                Math.min(
+                        Math.max(RESERVED_FRACTION * freeWatts, MIN_RESERVED_FRACTION * getShareWatts()),
+                        OWN_LIMIT_FRACTION * getOwnLimitWatts()));
     }
 
     private static long computeWindowMillis(double watts, double limitWatts) {

@@ -106,6 +106,21 @@ class RampBudgetTest {
     }
 
     @Test
+    void choosesNoWindowOfHoursBecauseACancelUsesTheWholeLimit() {
+        startEvent("E1", 10_000);
+        cancelEvent("E1", 2, true);
+        var budget = new RampBudget(
+                region.state.getEvents(),
+                createSpec("E2", 1)
+                        .setEndMillis(region.nowMillis + 30_000)
+                        .setRampShareWattsPerMinute(1000L * DEVICES_PER_MINUTE)
+                        .build());
+
+        assertThat(Duration.ofMillis(budget.computeWindowMillis(5e6)))
+                .isBetween(Duration.ofMinutes(5), Duration.ofMinutes(6));
+    }
+
+    @Test
     void spreadsLeasesByNewCommandsWithinFifteenMinutes() {
         startEvent("E1", 75_000);
         Arrays.setAll(

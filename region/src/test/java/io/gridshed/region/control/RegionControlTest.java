@@ -183,6 +183,8 @@ class RegionControlTest {
                 0, stub -> stub.deliverEvent(spec.toBuilder().setRevision(2).build()));
         assertThat(amend.getIsCancelledLocally()).isTrue();
         assertThat(amend.getAppliedRevision()).isEqualTo(1);
+        assertThat(amend.getCancelHardEndMillis())
+                .isEqualTo(response.event().hardEnd().toEpochMilli());
         assertThat(callUntilAvailable(1, stub -> stub.listLocalActions(ListLocalActionsRequest.getDefaultInstance()))
                         .getRecordsList())
                 .extracting(record -> record.getAction().getRequestId())

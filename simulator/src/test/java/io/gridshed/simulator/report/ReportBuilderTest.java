@@ -178,7 +178,7 @@ class ReportBuilderTest {
         assertThat(event.trueShedKilowattHours()).isCloseTo(60 + 180, within(1e-9));
         assertThat(event.verifiedShedKilowattHours()).isEqualTo(10);
         assertThat(event.largestRestoreStepMegawatts()).isCloseTo(3.6, within(1e-9));
-        assertThat(event.maxRampMegawattsPerMinute()).isCloseTo(3.6, within(1e-9));
+        assertThat(event.maxRampMegawattsPerMinute()).isCloseTo(7.2, within(1e-9));
         assertThat(event.maxReboundMegawatts()).isZero();
     }
 
