@@ -71,9 +71,7 @@ final class WarmUp {
                 EVENT_ID,
                 copyThroughJson(new AmendRequest(2.0, null, null, true), AmendRequest.class));
         events.cancelEvent(
-                new Caller(EVENT_ID, "cancel"),
-                EVENT_ID,
-                copyThroughJson(CancelRequest.IMMEDIATE, CancelRequest.class));
+                new Caller(EVENT_ID, "cancel"), EVENT_ID, copyThroughJson(CancelRequest.DEFAULT, CancelRequest.class));
     }
 
     private static <T> T copyThroughJson(T value, Class<T> type) throws IOException {

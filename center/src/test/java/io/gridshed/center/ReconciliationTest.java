@@ -129,7 +129,7 @@ class ReconciliationTest {
         south.isReachable = false;
 
         OperationResponse pending =
-                shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+                shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT);
         assertThat(pending.outcome()).isEqualTo(Outcome.PENDING);
         assertThat(pending.pendingRegions()).contains("south");
         reconciler.close();
@@ -137,7 +137,7 @@ class ReconciliationTest {
         startLeader(successor, log.restoreInto(successor, snapshotDirectory));
         south.isReachable = true;
 
-        OperationResponse replay = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        OperationResponse replay = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT);
         assertThat(replay.outcome()).isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(south.events.get("E1").getIsCancelled()).isTrue();
     }
@@ -150,7 +150,7 @@ class ReconciliationTest {
         startReconciler(new RegionLinks(context, SHORT_TIMEOUT));
 
         assertThat(services.events()
-                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE)
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT)
                         .effectiveRegions())
                 .contains("south");
     }
@@ -405,7 +405,7 @@ class ReconciliationTest {
         south.appliedIndex.set(confirmedIndex);
 
         assertThat(services.events()
-                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE)
+                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT)
                         .outcome())
                 .isEqualTo(Outcome.ACKNOWLEDGED);
         assertThat(services.regions().getHealth().regions())
@@ -436,8 +436,7 @@ class ReconciliationTest {
     void answersACancelWithItsOwnHardEnd() {
         createEvent();
 
-        OperationResponse response =
-                services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        OperationResponse response = services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT);
 
         assertThat(response.event().hardEnd()).isBefore(response.event().end());
     }
@@ -472,12 +471,11 @@ class ReconciliationTest {
     void answersAReplayAsPendingOnlyFromCurrentState() {
         createEvent();
         south.isReachable = false;
-        shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE);
+        shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT);
         log.setAvailable(false);
 
-        assertThatThrownBy(() -> shortTimeoutServices
-                        .events()
-                        .cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE))
+        assertThatThrownBy(() ->
+                        shortTimeoutServices.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT))
                 .isInstanceOfSatisfying(
                         ProblemException.class,
                         e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));
@@ -503,7 +501,7 @@ class ReconciliationTest {
         createEvent();
         log.setAvailable(false);
 
-        assertThatThrownBy(() -> services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.IMMEDIATE))
+        assertThatThrownBy(() -> services.events().cancelEvent(createCaller("cancel"), "E1", CancelRequest.DEFAULT))
                 .isInstanceOfSatisfying(
                         ProblemException.class,
                         e -> assertThat(e.getProblem().outcome()).isEqualTo("unknown"));

@@ -50,7 +50,7 @@ class AmendmentTest {
         center.advanceMinutes(10);
         center.awaitEvent(eventId, _ -> true);
 
-        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.DEFAULT);
 
         center.awaitEvent(eventId, EventSpec::getIsCancelled);
         assertThat(center.sendGet("/events?active=true").body()).isEmpty();
@@ -61,7 +61,7 @@ class AmendmentTest {
         String eventId = createEvent(createDocument(500));
         replaceEvent(eventId, createDocument(0));
 
-        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.DEFAULT);
         center.failOver();
 
         assertThat(replaceEvent(eventId, createDocument(600)).status()).isEqualTo(409);
@@ -219,7 +219,7 @@ class AmendmentTest {
         center.advanceMinutes(15);
         JsonNode completed = center.sendGet("/events/" + eventId).body();
 
-        center.services.events().cancelAllEvents(OPERATOR, CancelRequest.IMMEDIATE);
+        center.services.events().cancelAllEvents(OPERATOR, CancelRequest.DEFAULT);
 
         Response response = center.sendGet("/events/" + eventId);
         assertThat(response.body()).isEqualTo(completed);
@@ -233,7 +233,7 @@ class AmendmentTest {
         center.sendUntilDelivered("PUT", "/events/" + eventId, hasEnded ? createDocument(0) : createDocument(0, 0, 0));
         center.advanceMinutes(15);
 
-        center.services.events().cancelAllEvents(OPERATOR, CancelRequest.IMMEDIATE);
+        center.services.events().cancelAllEvents(OPERATOR, CancelRequest.DEFAULT);
 
         assertThat(center.sendGet("/events/" + eventId).getHeader("Gridshed-Revision"))
                 .isEqualTo(hasEnded ? "2" : "3");
@@ -340,7 +340,7 @@ class AmendmentTest {
     void showsAnOperatorsCancelToTheGridOperator() {
         String eventId = createEvent(createDocument(500));
 
-        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.IMMEDIATE);
+        center.services.events().cancelEvent(OPERATOR, eventId, CancelRequest.DEFAULT);
 
         Response response = center.sendGet("/events/" + eventId);
         assertThat(response.getHeader("Gridshed-Regions")).isEmpty();
@@ -393,7 +393,7 @@ class AmendmentTest {
 
         assertThat(center.services
                         .events()
-                        .cancelAllEvents(OPERATOR, CancelRequest.IMMEDIATE)
+                        .cancelAllEvents(OPERATOR, CancelRequest.DEFAULT)
                         .pendingRegions())
                 .isEmpty();
 

@@ -392,7 +392,7 @@ class PollingTest {
                 "e1", START, createEventDocument("p1", "0001-01-01", 500).put("createdDateTime", START.toString()));
         TestCenter center = startCenter(server.getBaseUrl());
         center.awaitEvent(EVENT_ID, _ -> true);
-        center.services.events().cancelEvent(new Caller("admin", "request"), EVENT_ID, CancelRequest.IMMEDIATE);
+        center.services.events().cancelEvent(new Caller("admin", "request"), EVENT_ID, CancelRequest.DEFAULT);
         center.advanceMinutes(60);
         center.awaitRun("cancels", "success");
         center.awaitRun("poll", "success");

@@ -234,14 +234,14 @@ class RandomRevisionsTest {
         var caller = new Caller("admin", "cancel-" + ++requestCount);
         history.add("cancel at the center");
         if (hasRemainingStep() && random.nextBoolean()) {
-            center.services.events().cancelAllEvents(caller, CancelRequest.IMMEDIATE);
+            center.services.events().cancelAllEvents(caller, CancelRequest.DEFAULT);
         } else {
             center.services
                     .events()
                     .cancelEvent(
                             caller,
                             random.nextBoolean() ? dispatchIds.getFirst() : dispatchIds.getLast(),
-                            CancelRequest.IMMEDIATE);
+                            CancelRequest.DEFAULT);
         }
         amendEvent();
     }

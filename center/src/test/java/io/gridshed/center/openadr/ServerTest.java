@@ -185,7 +185,7 @@ class ServerTest {
         String overriddenId = createEvent(NOW, 500, 600);
         assertThat(replaceEvent(cancelledId, createCancelDocument(programId)).status())
                 .isEqualTo(200);
-        center.services.events().cancelEvent(new Caller("admin", "cancel"), overriddenId, CancelRequest.IMMEDIATE);
+        center.services.events().cancelEvent(new Caller("admin", "cancel"), overriddenId, CancelRequest.DEFAULT);
         center.awaitEvent(overriddenId, EventSpec::getIsCancelled);
 
         assertThat(replaceEvent(cancelledId, createEventDocument(programId, NOW, 500))

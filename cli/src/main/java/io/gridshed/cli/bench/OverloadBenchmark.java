@@ -84,7 +84,7 @@ final class OverloadBenchmark {
             loaded = runPhase("Loaded", probes);
             progress.accept("Cancelling the feeder events, and requesting their results");
             publication.start();
-            Probes.checkCommitted(center.cancelAllEvents(UUID.randomUUID().toString(), CancelRequest.IMMEDIATE));
+            Probes.checkCommitted(center.cancelAllEvents(UUID.randomUUID().toString(), CancelRequest.DEFAULT));
             failures.addAll(sendFeederRequests(
                     "results", feeder -> new ResultsClient(center).requestVersion(getEventId(feeder))));
             publication.stop();

@@ -129,7 +129,7 @@ final class Probes {
             timeExemption(samples, recording);
         } finally {
             cancelNanos = System.nanoTime();
-            checkCommitted(center.cancelEvent("cancel-" + eventId, eventId, CancelRequest.IMMEDIATE));
+            checkCommitted(center.cancelEvent("cancel-" + eventId, eventId, CancelRequest.DEFAULT));
             recording.awaitEndOfBurst();
         }
         samples.addSample(

@@ -67,7 +67,7 @@ class ConsoleStateTest {
         cluster.startServers(/* centerNodeCount= */ 1);
         cluster.startFleet(List.of(), "");
         startEvent("settled");
-        cluster.center.cancelEvent(createKey(), "settled", CancelRequest.IMMEDIATE);
+        cluster.center.cancelEvent(createKey(), "settled", CancelRequest.DEFAULT);
         cluster.runCli("results request settled");
     }
 
@@ -79,7 +79,7 @@ class ConsoleStateTest {
     @AfterEach
     void endFaultsAndEvents() throws Exception {
         cluster.resumeSites();
-        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.DEFAULT);
         tab.close();
     }
 
@@ -248,7 +248,7 @@ class ConsoleStateTest {
         tab.clickButton("Back");
         tab.clickButton("Dismiss");
         tab.awaitText("header", "New event: no answer so far");
-        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.DEFAULT);
 
         previewEvent("stopped");
         tab.clickButton("Create event…");
@@ -323,7 +323,7 @@ class ConsoleStateTest {
 
         cluster.disconnectDevices("northern");
         try (OperatorClient north = OperatorClient.connectToSite(cluster.directory, "north")) {
-            north.cancelEvent(createKey(), "northern", CancelRequest.IMMEDIATE);
+            north.cancelEvent(createKey(), "northern", CancelRequest.DEFAULT);
             await().atMost(ConsoleCluster.TIMEOUT)
                     .until(() -> getEvent("northern").hardEnd().isBefore(Instant.now()));
             assertThat(listUnfinishedEventIds(north)).contains("northern");
@@ -345,7 +345,7 @@ class ConsoleStateTest {
     void keepsTheRunningEventsVerdictWhenARegionOfAFinishedEventDoesNotAnswer() {
         createEvent("finished");
         tab.awaitText("main", "Peak finished");
-        cluster.center.cancelEvent(createKey(), "finished", CancelRequest.IMMEDIATE);
+        cluster.center.cancelEvent(createKey(), "finished", CancelRequest.DEFAULT);
         tab.editResponses(
                 "**/v1/events/finished?*",
                 status -> status.withArray("unreachable_regions").add("south"));
@@ -773,7 +773,7 @@ class ConsoleStateTest {
         cluster.pauseSite("south");
         tab.awaitText(".alerts", "Region south is cut off");
 
-        cluster.center.cancelAllEvents(createKey(), CancelRequest.IMMEDIATE);
+        cluster.center.cancelAllEvents(createKey(), CancelRequest.DEFAULT);
 
         tab.clickLink("Events");
         tab.awaitText("tr:has-text('Peak ongoing')", "Cancel pending");
@@ -922,7 +922,7 @@ class ConsoleStateTest {
         cluster.center.addExemption(
                 createKey(),
                 new ExemptionRequest(ExemptionKind.OPT_OUT, deviceIds, null, "one event", null, "declined"));
-        cluster.center.cancelEvent(createKey(), "declined", CancelRequest.IMMEDIATE);
+        cluster.center.cancelEvent(createKey(), "declined", CancelRequest.DEFAULT);
 
         tab.searchSection("Exemptions", "one event");
         tab.awaitText("main[data-key*=search] tbody", "Event not running", "The event's end");
@@ -1029,7 +1029,7 @@ class ConsoleStateTest {
     void showsBothRowsOfADeviceThatMovedDuringTheEventAndRetriesAFailedProof() {
         String deviceId = startEvent("moved").deviceId();
         cluster.center.moveDevices(createKey(), new MoveRequest(List.of(deviceId), "north"));
-        cluster.center.cancelEvent(createKey(), "moved", CancelRequest.IMMEDIATE);
+        cluster.center.cancelEvent(createKey(), "moved", CancelRequest.DEFAULT);
         cluster.runCli("results request moved");
         tab.page.route("**/north/**/proof?*", Route::abort);
         tab.openPage("proof?event=moved&device=" + deviceId);

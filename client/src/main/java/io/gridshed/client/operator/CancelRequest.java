@@ -13,7 +13,7 @@ public record CancelRequest(
         @Nullable Long rampS,
         @Nullable String reason,
         @Nullable Boolean immediate) {
-    public static final CancelRequest IMMEDIATE = new CancelRequest(null, null);
+    public static final CancelRequest DEFAULT = new CancelRequest(null, null);
 
     /** No lease is renewed after a cancel, and one that is due for renewal may end this soon. */
     public static final long MAX_EFFECTIVE_RAMP_S = 420;

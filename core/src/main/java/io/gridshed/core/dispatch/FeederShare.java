@@ -90,7 +90,9 @@ record FeederShare(String feeder, RoaringBitmap devices, double fraction, double
                                     Math.min(spec.getRestoreWindowMillis(), feeder.findWindowMillis(peaks))));
                     return FeederExcess.newBuilder()
                             .setFeeder(feeder.feeder)
-                            .setExcessWatts((long) (feeder.fraction * peakWatts - feeder.limitWatts))
+                            .setExcessWatts((long) (feeder.fraction * peakWatts
+                                    + Math.min(feeder.fraction * peakWatts, feeder.noiseWatts / 2)
+                                    - feeder.limitWatts))
                             .build();
                 })
                 .filter(excess -> excess.getExcessWatts() > 0)

@@ -5,8 +5,7 @@ package io.gridshed.core.plan;
  *
  * @param eventStepCount the number of steps before {@code endMillis}
  */
-public record PlanGrid(
-        long startMillis, long endMillis, long restoreWindowMillis, long reboundEndMillis, int eventStepCount) {
+public record PlanGrid(long startMillis, long endMillis, long reboundEndMillis, int eventStepCount) {
     private static final int MAXIMUM_EVENT_STEP_COUNT = 48;
     private static final int REBOUND_STEP_COUNT = 20;
 
@@ -17,7 +16,6 @@ public record PlanGrid(
         return new PlanGrid(
                 endMillis - durationMillis,
                 endMillis,
-                restoreWindowMillis,
                 endMillis + restoreWindowMillis + Math.max(REBOUND_STEP_COUNT, reboundMillis),
                 Math.clamp(durationMillis / roundMillis, 1, MAXIMUM_EVENT_STEP_COUNT));
     }
@@ -39,10 +37,5 @@ public record PlanGrid(
 
     long getDurationMillis(int step) {
         return getStartMillis(step + 1) - getStartMillis(step);
-    }
-
-    /** Returns the share of devices that the restore window has not released by the middle of {@code step}. */
-    double getUnrestoredFraction(int step) {
-        return Math.clamp(1 - (double) (getMiddleMillis(step) - endMillis) / Math.max(1, restoreWindowMillis), 0, 1);
     }
 }

@@ -84,7 +84,7 @@ public final class PlanSolver {
         // The unexplained shed belongs to the assigned devices, and ends as they leave.
         double unexplainedRatio = unexplainedWatts / Math.max(1, assignedWatts);
         correctionWatts = IntStream.range(0, grid.getStepCount())
-                .mapToDouble(step -> unexplainedRatio * remainingWatts[step] * grid.getUnrestoredFraction(step))
+                .mapToDouble(step -> unexplainedRatio * remainingWatts[step])
                 .toArray();
         IntStream.range(0, grid.eventStepCount())
                 .filter(step -> targetFractions[step] == 0)

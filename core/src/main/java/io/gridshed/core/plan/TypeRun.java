@@ -80,12 +80,10 @@ final class TypeRun {
         return copy;
     }
 
-    /** Removes the devices that leave by a limit, an opt-out or the restore window, and returns the step's shed without additions. */
+    /** Removes the devices that leave by a limit or an opt-out, and returns the step's shed without additions. */
     double advanceStep(int step) {
         Interval interval = intervals.get(step);
-        double stayingFraction = Math.exp(-cohorts.response.optOutsPerHour() * interval.hours())
-                * grid.getUnrestoredFraction(step)
-                / Math.max(Double.MIN_NORMAL, grid.getUnrestoredFraction(Math.max(0, step - 1)));
+        double stayingFraction = Math.exp(-cohorts.response.optOutsPerHour() * interval.hours());
         for (Curtailed cohort : cohorts.curtailed) {
             double survivingFraction = Math.min(1, cohort.survival[step] / cohort.lastSurvival);
             cohort.lastSurvival = cohort.survival[step];

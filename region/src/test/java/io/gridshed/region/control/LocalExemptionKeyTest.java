@@ -107,7 +107,7 @@ class LocalExemptionKeyTest {
                 "north", control, new StatusReader("north-1", control, createObservations(control.getState())));
 
         assertThatThrownBy(() -> exemptDevice(control, "d0")).hasMessageContaining("region rebuild");
-        assertThatThrownBy(() -> operations.cancelEvent(LocalAction.newBuilder(), "E1", CancelRequest.IMMEDIATE))
+        assertThatThrownBy(() -> operations.cancelEvent(LocalAction.newBuilder(), "E1", CancelRequest.DEFAULT))
                 .hasMessageContaining("region rebuild");
         assertThat(control.getState().getLastAuditSequence()).isZero();
     }
@@ -188,7 +188,7 @@ class LocalExemptionKeyTest {
         runOperation(
                 control,
                 operations -> operations.cancelEvent(
-                        LocalAction.newBuilder().setRequestId("key"), eventId, CancelRequest.IMMEDIATE));
+                        LocalAction.newBuilder().setRequestId("key"), eventId, CancelRequest.DEFAULT));
     }
 
     private OperationResponse runOperation(ControlLog control, Function<LocalOperations, OperationResponse> operation) {

@@ -216,14 +216,14 @@ class RegionControlTest {
     @Test
     void replaysCancelAllAndRefusesItsKeyForOtherRequest() {
         startEvent("first", 3);
-        operator.cancelAllEvents("all-1", CancelRequest.IMMEDIATE);
+        operator.cancelAllEvents("all-1", CancelRequest.DEFAULT);
         startEvent("second", 4);
 
-        assertThat(operator.cancelAllEvents("all-1", CancelRequest.IMMEDIATE).detail())
+        assertThat(operator.cancelAllEvents("all-1", CancelRequest.DEFAULT).detail())
                 .contains("first")
                 .doesNotContain("second");
         assertProblem(
-                () -> operator.cancelEvent("all-1", "second", CancelRequest.IMMEDIATE),
+                () -> operator.cancelEvent("all-1", "second", CancelRequest.DEFAULT),
                 ProblemType.IDEMPOTENCY_KEY_REUSED);
         assertThat(operator.getEventStatus("second").assignedCount()).isEqualTo(1);
     }
@@ -259,8 +259,7 @@ class RegionControlTest {
         var request = ExemptionRequest.ofDevices(ExemptionKind.EXEMPTION, List.of("d8", "unknown"), "medical");
 
         assertProblem(() -> operator.addExemption("exempt-2", request), ProblemType.NOT_FOUND);
-        assertProblem(
-                () -> operator.cancelEvent("cancel-2", "unknown", CancelRequest.IMMEDIATE), ProblemType.NOT_FOUND);
+        assertProblem(() -> operator.cancelEvent("cancel-2", "unknown", CancelRequest.DEFAULT), ProblemType.NOT_FOUND);
         assertProblem(() -> operator.removeExemption("remove-2", "unknown"), ProblemType.NOT_FOUND);
 
         assertThat(quoteCandidateCount()).isEqualTo(candidateCount);

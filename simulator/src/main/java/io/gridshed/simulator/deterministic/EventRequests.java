@@ -204,7 +204,7 @@ final class EventRequests extends RequestSource {
                 .filter(RegionEvent::isOpen)
                 .map(RegionEvent::getEventId)
                 .distinct()
-                .forEach(eventId -> cancelEvent(eventId, CENTER, CancelRequest.IMMEDIATE));
+                .forEach(eventId -> cancelEvent(eventId, CENTER, CancelRequest.DEFAULT));
     }
 
     private void cancelEvent(String eventId, String site, CancelRequest request) {
