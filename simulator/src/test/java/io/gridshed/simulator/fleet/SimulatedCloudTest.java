@@ -19,7 +19,10 @@ import io.gridshed.simulator.fleet.population.Population;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
 import io.gridshed.simulator.fleet.settings.TelemetrySettings;
 import io.gridshed.simulator.fleet.step.DeviceStep;
+import io.gridshed.simulator.history.HistoryReader;
+import io.gridshed.simulator.history.HistoryTables;
 import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -28,6 +31,8 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,12 +50,15 @@ class SimulatedCloudTest {
             device_types: {water_heater: {fraction: 1, load_kw_mean: 3.6, shed_kw_mean: 3.6, transports: {vendor_cloud: 1}}}
             """;
 
+    @TempDir
+    Path directory;
+
     private final Closer closer = Closer.create();
     private Fleet fleet;
     private HttpVendorApi vendor;
 
     @BeforeEach
-    void startFleet(@TempDir Path directory) throws IOException {
+    void startFleet() throws IOException {
         Population population =
                 FleetFixtures.createPopulation(1, 10, FLEET, new TelemetrySettings(300, 2), NetworkSettings.DEFAULT);
         JsonNode settings;
@@ -98,6 +106,11 @@ class SimulatedCloudTest {
 
         vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.3")), null, 0));
         awaitCurtailedCount(0);
+        vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.3")), null, 0));
+        closer.close();
+        List<LoggedCommand> commands = Collections.synchronizedList(new ArrayList<>());
+        new HistoryReader(directory).forEachRow(HistoryTables.DEVICE_LOG, row -> commands.add(row.command()));
+        assertThat(commands).extracting(LoggedCommand::eventId).containsOnly("E1");
     }
 
     @Test

@@ -38,6 +38,9 @@ final class CloudFirmware implements VendorFirmware, CloudEquipment {
     private @Nullable Schedule accepted;
     private @Nullable DesiredState queued;
     private long deliveryMillis;
+    /** A release names no event, so the history gives it that of the last curtailment. */
+    private String lastEventId = "";
+
     private @Nullable Schedule held;
     private @Nullable DesiredState heldState;
     private boolean isCurtailing;
@@ -157,6 +160,7 @@ final class CloudFirmware implements VendorFirmware, CloudEquipment {
 
     private void queueCommand(BatchCommand command, SequenceNumber reference) {
         Schedule schedule = command.schedule();
+        lastEventId = schedule == null ? lastEventId : schedule.eventId();
         if (queued == null) {
             deliveryMillis = loop.getNowMillis()
                     + (long) (1000 * cloud.getSettings().commandDelaySeconds().drawValue(random));
@@ -164,7 +168,7 @@ final class CloudFirmware implements VendorFirmware, CloudEquipment {
         DesiredState state = schedule == null
                 ? new DesiredState(
                         reference,
-                        accepted == null ? "" : accepted.eventId(),
+                        lastEventId,
                         0,
                         new Action.Release(command.releaseAtMillis()),
                         ComfortLimit.APPLIANCE_DEFAULT,
