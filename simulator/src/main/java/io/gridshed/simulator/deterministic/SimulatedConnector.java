@@ -1,5 +1,6 @@
 package io.gridshed.simulator.deterministic;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -26,6 +27,7 @@ import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.ServerFaultRecord;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashMap;
 import java.util.List;
@@ -114,7 +116,9 @@ final class SimulatedConnector implements LinkTransport {
                 .openSession(identity, createStream(server.getProcess(), client, closeListener, batch -> {
                     batch.getResponsesList()
                             .forEach(response -> recordSender(
-                                    deviceIdsByRequestId.getOrDefault(response.getRequestId(), response.getDeviceId()),
+                                    response.getRequestId() == 0
+                                            ? response.getDeviceId()
+                                            : requireNonNull(deviceIdsByRequestId.get(response.getRequestId())),
                                     response,
                                     node.getRegion()));
                     batchListener.accept(batch);
@@ -134,12 +138,15 @@ final class SimulatedConnector implements LinkTransport {
 
     private void startProcess() {
         process = new SimulatedProcess(host);
-        var startedLink = new ConnectorLink(cluster.getConfig(), host.getSite(), this, host, new SimpleMeterRegistry());
+        var metrics = new SimpleMeterRegistry();
+        var startedLink = new ConnectorLink(cluster.getConfig(), host.getSite(), this, host, metrics);
+        Counter failures = metrics.get("gridshed.connector.tasks.failed").counter();
         link = startedLink;
         backend = startedLink.createMqttBackend(
                 _ -> requireNonNull(cluster.getNodeLists().get(host.getSite())));
         process.repeatTask(() -> {
             startedLink.runOnce();
+            checkState(failures.count() == 0, "A task of process=%s failed; its exception is logged", host.getId());
             return RUN_INTERVAL_MICROS;
         });
     }

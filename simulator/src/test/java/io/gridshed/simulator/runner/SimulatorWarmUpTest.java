@@ -28,7 +28,10 @@ class SimulatorWarmUpTest {
         Scenario warmUp = SimulatorWarmUp.createScenario(measured).scenario();
 
         assertThat(warmUp.getRegions()).hasSize(1);
+        assertThat(new ScenarioConnectors(warmUp).countPorts()).isZero();
         assertThat(warmUp.fleet().deviceTypes())
+                .usingRecursiveComparison()
+                .ignoringFieldsMatchingRegexes(".*transports")
                 .isEqualTo(measured.scenario().fleet().deviceTypes());
     }
 }
