@@ -1,0 +1,71 @@
+# Chargers that speak OCPP
+
+## Problem
+
+OCPP is the one protocol by which an owner can point a retail device at Gridshed. It has no sequence number and no delivery deadline. Expiry runs on the charger's wall clock,
+and some firmware ignores it. Meters report running totals, and a charger deletes a sample once it is answered. A connector may die at any time, and stores nothing.
+
+## Invariants
+
+1. A profile is written only on an idle connection, from the directive as read at that write. A directive is confirmed only by the result of its own call.
+2. On any clock that passed verification, a profile ends before its lease.
+3. A charger gets 0 A only after a profile has expired on it or its model.
+4. Each reading is the difference of two registers, and starts from the stored one. A boundary's sample is answered only when it is stored.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Clock | An offset from a triggered sample's round trip: not every charger takes triggers, and the offset changes when it adopts `currentTime` | Any recent timestamp bounds how far the clock is behind. Profiles end a constant 7 s early |
+| A backlog or a slow clock? | "A backlog's ages fall." They rise on a slow link, so this first version would have dropped valid samples | A clock is behind once three samples over 20 s have the same age |
+| Qualifying a model | A list alone: nobody would get 0 A by default. Probes outside events: a curtailment that nobody ordered | Probes within a curtailment, plus the list. A second stage at 0 A finds chargers that expire a profile and still stay suspended |
+| Leaving 0 A | Always two calls: a flash write and a round trip more for every release | One more call only if the charger still reports `SuspendedEVSE` |
+| The last register | In the reading's sequence number: atomic, but a query of segments at each connect, and no run compression | A table in the readings log. A load is an entry too, so it needs no barrier and works through a non-voter |
+| Naming a command in the history | A `DataTransfer` before each profile: it doubles the round trips that the simulator measures | The message identifier |
+
+A register commits after its readings, in its own entry. If a process dies between the two, the next one derives the same reading from the repeated sample. For an interpolated boundary it may
+use other samples, and the two estimated intervals then miss the meter's total by the difference between the interpolations.
+
+## What failed
+
+- A ramped release reached the adapter as a shorter curtailment. A probe could start under it, and so restart a curtailment after a cancel. Directives now mark it.
+- A full sample buffer dropped its oldest entry, which was the boundary that the charger kept repeating. After 10 hours without a cell, 53 of 120 intervals were stored.
+- An outdated idle status overwrote a measured power with 0.
+
+## Runs
+
+All were on one heavily shared machine.
+
+**`ocpp-rpc` 2.2.1** in strict mode accepts every message of `OcppInteroperabilityTest`, in both versions.
+
+**SAP's charging station simulator 5.2.0** (`bd3fd81aa`) ran six stations of 7.68 kW, in 1.6 over TLS with their passwords, against a center, a region and a connector. Its sources were unchanged; its database library had another version. One station:
+
+| Time | Step | Reported power |
+|---|---|---|
+| 12:39:02 | An event: 6 A until 12:39:47 | 1,440 W, and 7,680 W at 12:39:48 with no further profile |
+| 12:39:48 | 0 A until 12:40:33, and from 12:40:34 for the lease | 0 W |
+| 12:42:34 | The cancel | 7,680 W at 12:42:36 |
+| 12:44:06 | A second event: 0 A at once, until 12:45:59 | 0 W |
+| 12:45:16 | `SIGKILL` for all three servers | 0 W at 12:45:36, delivered later |
+| 12:48:36 | It has reconnected to a listener that sends no calls | 7,680 W, as did the other two curtailed stations |
+
+The simulator takes only one sample while offline, so the second of that recovery was not observed. In a first attempt its transaction generator stopped charging at the disconnection; the transactions were then started remotely beforehand.
+All three treated stations had estimated readings.
+
+**`scenarios/charger-faults.yaml`**, 4,000 simulated chargers and two connectors: no violation.
+
+| Step | Fault of one connector | Outcome |
+|---|---|---|
+| Dispatch to 1,861 | Killed | Reach p95 1.31 s, p99 2.79 s |
+| Exemption of 46 | Cut off for 70 s | `pending` until 1.7 s after the repair |
+| Cancel of 2,555 | Paused until 20 s after it | Reach p95 21.6 s |
+| Result | All of these, a lost leader and 2,000 reboots | 949.6 kWh against a true 931.8; coverage 100% |
+
+Without `qualified_models`, that run's target of 8 MW was met only after 190 s, with 6.6 MW at first: the chargers stayed at 6 A, and the reboots ended the first probes.
+Its history first failed P2, because one directive can become several profiles. For equipment, P2 now compares only the event.
+
+## Open
+
+- A connector that is cut off from its cell keeps its chargers, although another process might serve them. It cannot tell that from a cell that is down, when closing would take away their authorization and the clear at expiry.
+- Qualification is per process. It belongs in the control log.
+- The session is deterministic and has its own test with random faults, but is not part of the whole system's simulation.
