@@ -30,6 +30,7 @@ use other samples, and the two estimated intervals then miss the meter's total b
 
 - A ramped release reached the adapter as a shorter curtailment. A probe could start under it, and so restart a curtailment after a cancel. Directives now mark it.
 - A full sample buffer dropped its oldest entry, which was the boundary that the charger kept repeating. After 10 hours without a cell, 53 of 120 intervals were stored.
+- The test with `ocpp-rpc` also compared intervals before the event with aligned samples, which a charger that is not yet configured does not take. It failed once, and now compares those from the event's start.
 - An outdated idle status overwrote a measured power with 0.
 
 ## Runs
@@ -63,6 +64,9 @@ All three treated stations had estimated readings.
 
 Without `qualified_models`, that run's target of 8 MW was met only after 190 s, with 6.6 MW at first: the chargers stayed at 6 A, and the reboots ended the first probes.
 Its history first failed P2, because one directive can become several profiles. For equipment, P2 now compares only the event.
+
+A second run had 1,800 chargers among 6,000 devices, with 3% for each quirk but the two that outlast an expiry. It had no violation. Its result of 361.4 kWh (95% interval 334.6 to 389.0) was 7.9% above the truth.
+The live measurement was high by as much, while the fleet's summed power fell by the true shed, which suggests the draw of the control group. No other seed was run.
 
 ## Open
 

@@ -143,6 +143,10 @@ class OcppInteroperabilityTest {
         assertThat(proof.readings().intervalOffsets())
                 .containsOnlyOnce(IntStream.range(0, windowIntervalCount).toArray());
         for (int index = 0; index < proof.readings().energyWh().length; index++) {
+            // Earlier intervals may be interpolated, from before the charger was configured.
+            if (proof.readings().intervalOffsets()[index] < 0) {
+                continue;
+            }
             long startMillis = parameters.windowStart().toEpochMilli()
                     + proof.readings().intervalOffsets()[index] * intervalMillis;
             long energyWattHours = proof.readings().energyWh()[index];
