@@ -31,6 +31,7 @@ use other samples, and the two estimated intervals then miss the meter's total b
 - A ramped release reached the adapter as a shorter curtailment. A probe could start under it, and so restart a curtailment after a cancel. Directives now mark it.
 - A full sample buffer dropped its oldest entry, which was the boundary that the charger kept repeating. After 10 hours without a cell, 53 of 120 intervals were stored.
 - The test with `ocpp-rpc` also compared intervals before the event with aligned samples, which a charger that is not yet configured does not take. It failed once, and now compares those from the event's start.
+- Its next failure was a defect: a triggered sample fell on a boundary, overtook the queued ones, and was stored first, so that they were discarded. Such a sample now waits until the backlog has been quiet for 30 s.
 - An outdated idle status overwrote a measured power with 0.
 
 ## Runs
@@ -71,5 +72,6 @@ The live measurement was high by as much, while the fleet's summed power fell by
 ## Open
 
 - A connector that is cut off from its cell keeps its chargers, although another process might serve them. It cannot tell that from a cell that is down, when closing would take away their authorization and the clear at expiry.
+- A charger that sends a new clock-aligned sample before its queued ones loses them.
 - Qualification is per process. It belongs in the control log.
 - The session is deterministic and has its own test with random faults, but is not part of the whole system's simulation.

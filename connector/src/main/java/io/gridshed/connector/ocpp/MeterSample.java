@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param energyWattHours the import register, or {@link #UNKNOWN}
  * @param powerWatts the imported power, or {@link #UNKNOWN}
  */
-record MeterSample(long timeMillis, long energyWattHours, int powerWatts) {
+record MeterSample(long timeMillis, long energyWattHours, int powerWatts, List<String> contexts) {
     static final int UNKNOWN = -1;
     static final String ENERGY_MEASURAND = "Energy.Active.Import.Register";
     static final String POWER_MEASURAND = "Power.Active.Import";
@@ -27,7 +27,8 @@ record MeterSample(long timeMillis, long energyWattHours, int powerWatts) {
                 .map(value -> new MeterSample(
                         OcppJson.parseTime(value.path("timestamp")),
                         parseTotal(value.path("sampledValue"), ENERGY_MEASURAND, "Wh", MAX_ENERGY_WATT_HOURS),
-                        (int) parseTotal(value.path("sampledValue"), POWER_MEASURAND, "W", MAX_POWER_WATTS)))
+                        (int) parseTotal(value.path("sampledValue"), POWER_MEASURAND, "W", MAX_POWER_WATTS),
+                        value.findValuesAsText("context")))
                 .toList();
     }
 

@@ -56,11 +56,16 @@ final class ReadingRecorder {
         if (isQueued) {
             backlogMillis = nowMillis;
         }
-        boolean isAligned = series.addSample(sample.timeMillis(), sample.energyWattHours());
-        if (isAligned) {
-            newestAlignedMillis = Math.max(newestAlignedMillis, sample.timeMillis() / intervalMillis * intervalMillis);
+        long boundaryMillis = sample.timeMillis() / intervalMillis * intervalMillis;
+        // A triggered sample can fall on a boundary and overtake a backlog, which storing it at once would discard.
+        boolean isInOrder = (isQueued && !sample.contexts().contains("Trigger"))
+                || sample.contexts().contains("Sample.Clock")
+                || boundaryMillis <= getStoredBoundaryMillis() + intervalMillis;
+        boolean isNextBoundary = series.addSample(sample.timeMillis(), sample.energyWattHours()) && isInOrder;
+        if (isNextBoundary) {
+            newestAlignedMillis = Math.max(newestAlignedMillis, boundaryMillis);
         }
-        return isAligned;
+        return isNextBoundary;
     }
 
     /** Returns whether the cell has stored every boundary that the charger has reported. */

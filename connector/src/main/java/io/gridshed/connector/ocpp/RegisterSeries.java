@@ -47,9 +47,9 @@ final class RegisterSeries {
      * Returns the registers of the boundaries after {@code afterMillis}, without those in long gaps. The list ends with
      * the first interpolated one, for which another process may have stored a different value.
      *
-     * @param interpolationLimitMillis the latest boundary whose own sample is no longer expected
+     * @param completeUntilMillis the latest boundary up to which no further sample is expected
      */
-    List<MeterRegister> listRegisters(long afterMillis, long interpolationLimitMillis) {
+    List<MeterRegister> listRegisters(long afterMillis, long completeUntilMillis) {
         List<MeterRegister> registers = new ArrayList<>();
         long maxGapMillis = Math.max(MIN_INTERPOLATION_GAP_MILLIS, MAX_INTERPOLATED_INTERVAL_COUNT * intervalMillis);
         Map.Entry<Long, Long> previous = null;
@@ -60,7 +60,7 @@ final class RegisterSeries {
                 long gapMillis = timeMillis - previous.getKey();
                 long gapWattHours = sample.getValue() - previous.getValue();
                 if (boundaryMillis < timeMillis && gapMillis <= maxGapMillis && gapWattHours >= 0) {
-                    if (boundaryMillis <= interpolationLimitMillis) {
+                    if (boundaryMillis <= completeUntilMillis) {
                         long wattHours = previous.getValue()
                                 + Math.round((double) gapWattHours * (boundaryMillis - previous.getKey()) / gapMillis);
                         registers.add(new MeterRegister(boundaryMillis, wattHours, /* isInterpolated= */ true));
@@ -68,7 +68,7 @@ final class RegisterSeries {
                     break;
                 }
             }
-            if (timeMillis > afterMillis && timeMillis % intervalMillis == 0) {
+            if (timeMillis > afterMillis && timeMillis <= completeUntilMillis && timeMillis % intervalMillis == 0) {
                 registers.add(new MeterRegister(timeMillis, sample.getValue(), /* isInterpolated= */ false));
             }
             previous = sample;

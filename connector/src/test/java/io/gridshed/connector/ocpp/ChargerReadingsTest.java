@@ -131,4 +131,22 @@ class ChargerReadingsTest {
                 .hasSize(120)
                 .containsOnly(600);
     }
+
+    @Test
+    void keepsABacklogThatATriggeredSampleOvertakesAtABoundary() {
+        TestCharger charger = fixture.connectCharger();
+        fixture.advanceSeconds(290);
+        charger.closeConnection();
+        fixture.advanceSeconds(10 * 300);
+        charger.openConnection();
+        charger.connection.session.receiveText(
+                """
+    [2,"a","MeterValues",{"connectorId":1,"evseId":1,"meterValue":[{"timestamp":"%s","sampledValue":[{"value":%d,"context":"Trigger"}]}]}]
+    """.formatted(OcppJson.formatTime(fixture.nowMillis), charger.readEnergyWattHours(fixture.nowMillis)));
+        fixture.advanceSeconds(60);
+        assertThat(charger.device.readings)
+                .extracting(Reading::energyWattHours)
+                .hasSize(10)
+                .containsOnly(600);
+    }
 }

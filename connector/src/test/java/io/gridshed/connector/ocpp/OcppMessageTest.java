@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,7 @@ class OcppMessageTest {
         JsonNode values = OcppJson.MAPPER.readTree(
                 "[{\"timestamp\":\"2027-01-15T10:00:00.250+02:00\",\"sampledValue\":[" + sampledValues + "]}]");
         assertThat(MeterSample.parseSamples(values))
-                .containsExactly(new MeterSample(1_800_000_000_250L, expectedWattHours, MeterSample.UNKNOWN));
+                .containsExactly(
+                        new MeterSample(1_800_000_000_250L, expectedWattHours, MeterSample.UNKNOWN, List.of()));
     }
 }
