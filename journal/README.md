@@ -47,6 +47,8 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Device protocol
 
+- [Chargers that speak OCPP](ocpp.md)
+- [Telemetry without work per client](telemetry.md)
 - [Commanding a vendor's cloud](vendor-clouds.md)
 - [A link for equipment that does not speak the device protocol](connector-link.md)
 - [Reaching a device that loses both of its nodes](lost-nodes.md)
