@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Closer;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.connector.cloud.HttpVendorApi;
+import io.gridshed.connector.cloud.VendorApi;
 import io.gridshed.connector.cloud.VendorApi.BatchCommand;
 import io.gridshed.connector.cloud.VendorApi.Target;
 import io.gridshed.connector.cloud.VendorApi.UsageQuery;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,11 +108,23 @@ class SimulatedCloudTest {
 
         vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.3")), null, 0));
         awaitCurtailedCount(0);
+        // An opt-out makes the cloud forget the curtailment that a repeated release belongs to.
+        fleet.runStep(
+                FleetFixtures.parseYaml("{action: opt_out_locally, devices: {fraction: 1}}", DeviceStep.class),
+                0,
+                null);
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> vendor.listChanges("").devices().stream()
+                        .filter(state -> GROUP_ID.equals(state.groupId()))
+                        .allMatch(VendorApi.DeviceState::isOptedOut));
         vendor.sendCommand(new BatchCommand(List.of(new Target(GROUP_ID, true, "1.3")), null, 0));
         closer.close();
         List<LoggedCommand> commands = Collections.synchronizedList(new ArrayList<>());
         new HistoryReader(directory).forEachRow(HistoryTables.DEVICE_LOG, row -> commands.add(row.command()));
-        assertThat(commands).extracting(LoggedCommand::eventId).containsOnly("E1");
+        assertThat(commands)
+                .filteredOn(Objects::nonNull)
+                .extracting(LoggedCommand::eventId)
+                .containsOnly("E1");
     }
 
     @Test
