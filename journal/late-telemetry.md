@@ -21,7 +21,7 @@ those strata with predictions. The estimate, the settling curves, the plan and t
 |---|---|
 | The type's learned response at the cohort's mean age | A prior with a standard error of 25% |
 | The prompt devices of the same type and cohort | Their precision |
-| The ratio that earlier events measured at this time since the begin | A prior with a standard error of 15% |
+| The ratio that the last event measured | A prior with a standard error of 15% |
 | The late reports, against the predictions that rounds logged for their times | Their precision, less an allowance for inexact times |
 
 The two priors' errors are assumptions. The systematic error goes into the margin and not into the standard error, which sets the controller's deadband.
@@ -47,9 +47,18 @@ shows what a difference costs: the first event is 20% short for 20 minutes. With
 
 ## What failed
 
-We first carried **one** ratio per type to the next event, the last one measured. In `all-late` the model's error is in the decay, so that ratio
-was about right at the end of an event and wrong at its begin. The second day peaked at 121%, with 25% to 33% of the minutes within 5%: worse than
-without learning. The ratio is now stored per 5 minutes since the begin.
+The second day of `all-late` peaked at 121%. We blamed the single ratio that an event carries to the next, and stored one per 5 minutes since the begin
+instead (commit 3a5939c0). The peak stayed at 120%. The cause was the study: it gave each device another appliance on each day, under the old rating.
+With that corrected, the minutes within 5% and the worst error were:
+
+| Carried to the next event | Day 1 | Day 2 | Day 3 |
+|---|---|---|---|
+| One ratio, which we kept | 73%, 6.9% | 73%, 7.0% | 76%, 6.7% |
+| A ratio per 5 minutes | 73%, 6.9% | 73%, 8.8% | 49%, 11.1% |
+
+The first periods' ratio grew from 1.09 to 1.20 in two events, probably because the settling curve is learned from the same predictions. So a wrong **gain** is learned: the second day of
+`weak-vendor` has 91% in minute 5, and every later minute from the tenth within 1.5%. A wrong **decay** is not learned without prompt devices. The faulty study also shows
+that without them, ratings below the true power make the prediction too low until late reports arrive.
 
 ## Groups
 

@@ -32,6 +32,19 @@ round and action. One end for a whole batch needs fewer, but would return all it
 
 200 seeds pass. `model/vendor.pml` has the second defect as `BUG_CONFIRM_WITHOUT_LIST`.
 
+### On real processes
+
+Each run had 20,000 devices and two clouds, on 6 cores of a heavily shared machine.
+
+| Run | Reach of the clouds' devices, p95 | Result against the truth | Older commands applied |
+|---|---|---|---|
+| `cloud-faults.yaml` | 46 s at the dispatch, and 311 s at the cancel, during which a cloud was down for 300 s | +2.2% | 0 of 20,839 |
+| No outage; one cloud with groups of 10, and half of the water heaters unmetered | 32 s and 27 s | -0.3% | 0 of 15,696 |
+
+The first history has 715 violations of the native P4, such as a curtailment that the vendor accepted 4 s after the cancel. The first check of the vendors' bounds left 7. They
+went away once the check knew that the vendor drops a command at an opt-out, as it had in the three that we read. The second run had one violation of P2: the simulated cloud logged a
+group's release without an event for a member that had opted out.
+
 ## The OpenADR server
 
 It runs in a connector, whose link covers only one vendor's devices, so no route needs a filter for privacy. Events are derived at each poll, and their identifiers
