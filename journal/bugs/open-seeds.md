@@ -2,7 +2,9 @@
 
 A seed replays only at its commit.
 
-None is open.
+## Open
+
+Neither of these seeds at be37712c is traced. In 4010020, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
 
 ## Seed 92 at 92d2723e
 
@@ -20,6 +22,7 @@ The restore from the archive had already removed the cause: the release is archi
 | Seed | Commit | Cause |
 |---|---|---|
 | 79 | f0583ef9 | A cell that was rebuilt without its archive reused a result version that the center had not collected (P8). Deleting the merge had removed the jump of version numbers, which an empty cell still needs |
+| 5320076 and others | e3e8a085 | The simulated log reported no members, so each node took itself for a sole voter, and one wrong wall clock set region time |
 | 2000291 | 671a7102 | The P5 checker required an offline device to follow a gap that a later amend added ([details](../event-steps.md#changed-checks)) |
 | 3050172 | e04c1c53 | The same |
 | 3040032 | e04c1c53 | A displacement carried a `not_before` that had just elapsed. The device interrupted its curtailment for 417 ms, until the lower bound of its clock reached that time |
