@@ -1,0 +1,44 @@
+# The controlled return of load, and pre-cooling
+
+## Problem
+
+An 8 MW event rebounded by 24 MW, and at the target size an immediate cancel is a step of 4 GW before any rebound. The only control was the length of the restore window.
+
+## Invariants
+
+1. **Every command is safe by itself.** Its restore time, ramp and lease keep the ramp limit without any later message. The leader only releases earlier, and never adds after the end.
+2. **One budget.** The highest shares that unfinished events hold add up to at most the fleet's limit. Within a region, each cancel is scheduled when it is applied, against the ramps of all other events.
+3. **A cancel extends nothing.** It is a release with a time, so the periods, P4 and P5 need no new rule.
+
+## Decisions
+
+| Question | Chosen | Rejected, none of it built |
+|---|---|---|
+| How load returns | Releases ahead of a long restore window | Rounds with a negative target. They could offset a rebound with fresh devices, but would charge those an event for time that is not settled |
+| Where a share lives | In each event's specification, so fences, restores and rebuilds cover it | A registry change, which needs a second reconciliation loop with decreases before increases |
+| Who schedules a cancel | The state machine, from the load that the last round logged | The proposer: the events of one `cancel-all` arrive concurrently at different nodes |
+| "At once as far as the budget allows" | All at once if it fits in the minute, and otherwise an even ramp from now | A burst and then a ramp puts twice the limit into the first minute |
+| Leases | They start to expire earlier, from 5 minutes. A new stagger is a command, since a device may miss a shorter lease | Leases over 15 minutes break P5 |
+| Feeders | A window per feeder from the fitted model | Feedback per feeder, whose noise is a large part of a typical limit; or pacing the region by its tightest feeder |
+| Pre-cooling | A form of the curtailment command, replaced 20 s before the begin | A second event, with its own selection, control group and rest |
+
+There is no new exchange of messages, so there is no new Spin model.
+
+## What failed
+
+- **Trusting the model for a release.** With the `field` fleet it predicted a peak of 76% of the limit, so the controller released everything in 9 minutes. The truth was 100%, and 127% on a feeder.
+  An early release now counts 1.5 times until it is measured, and feeder limits count by half at first: 71% and 96% on that seed. The two changes were not measured apart. On `physical` the peak was 61% to 66% before and 57% after, at other fleet sizes.
+  Leaving the steady rate out of that margin gained little: 59% to 64%, on other seeds.
+- **A local `cancel-all`** is one entry, and each event saw the budget as free: 3,800 devices in a minute against 2,000. It now reads the staged events.
+- **Half of the free budget is 0** beside a cancel's ramp. A 2-minute event got a window of 2 hours on real processes. A window now gets at least a tenth of the share.
+- **Feeder limits within the noise.** A 4-hour event with limits near 200 kW exceeded them by 33% to 70%. The planned excess now includes random load. That case was not run again.
+- **Duration limits.** Releases alone cannot return a 4-hour event under a 2-hour limit within half of its target: 378% of that limit, against 626% without control. The plan said 269%, so the preview refuses it.
+- **Decay.** On real processes at a time factor of 30, the true ramp was 1.61 MW a minute at an end and 2.05 at a cancel, against a share of 1.3. Devices that are still curtailed fill their storage, and no round replaces them:
+  the cell that was lost showed 1.05 MW a minute before any lease had expired. The budget counts only releases. That decay is 30 times slower in real time, and the closed loop at factors of 6 and 1 held the limit.
+
+## Replaced tests
+
+| Old | New |
+|---|---|
+| `TargetHoldTest.spreadsTheReturnsAtADurationLimitInsideTheRestoreWindow`, expected to fail, counted at the end the devices that would return at the limit | The same count just before the limit, and the same bound on each release until then |
+| The simulation allowed a cancelled event a hard end 30 s ahead | 12 minutes for events with a ramp limit, and 30 s for all others. The history check now holds each device to the acknowledged hard end |
