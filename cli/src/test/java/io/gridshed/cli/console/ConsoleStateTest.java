@@ -1070,8 +1070,8 @@ class ConsoleStateTest {
 
     @ParameterizedTest
     @CsvSource({
-        "viewer, Overview|Events|Devices|Results|Audit log, ''",
-        "dispatcher, Overview|Events|Devices|Exemptions|Results|Audit log, Update result…",
+        "viewer, Overview|Events|Forecast|Devices|Results|Audit log, ''",
+        "dispatcher, Overview|Events|Forecast|Devices|Exemptions|Results|Audit log, Update result…",
         "call_center, Overview|Events|Devices|Exemptions|Results|Audit log, ''",
         "settlement, Overview|Events|Devices|Results, Download CSV|Update result…"
     })
