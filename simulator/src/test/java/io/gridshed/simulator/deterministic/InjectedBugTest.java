@@ -2,6 +2,14 @@ package io.gridshed.simulator.deterministic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -11,18 +19,24 @@ class InjectedBugTest {
 
     private static final BugInjectingClassLoader LOADER = new BugInjectingClassLoader();
 
+    private static final int WORKER_COUNT = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3);
+    private static final Queue<SeedWorker> IDLE_WORKERS = new ConcurrentLinkedQueue<>();
+
+    @AfterAll
+    static void stopWorkers() {
+        IDLE_WORKERS.forEach(SeedWorker::close);
+    }
+
     @ParameterizedTest
     @EnumSource
-    void checkerCatchesBugInSeedThatPassesWithoutIt(InjectedBug bug) throws ReflectiveOperationException {
+    void checkerCatchesBugInSeedThatPassesWithoutIt(InjectedBug bug) throws Exception {
         for (InjectedBug.Patch patch : bug.patches) {
             // Without this, the patch of a renamed class would never be applied.
             LOADER.loadClass("io.gridshed." + patch.className());
         }
-        InjectedBug.setActiveBug(bug);
         long seed = findFailingSeed(bug);
         System.out.printf("bug=%s first_seed=%d%n", bug, seed);
 
-        InjectedBug.setActiveBug(null);
         assertThat(LOADER.findViolations(seed)).isEmpty();
     }
 
@@ -44,14 +58,36 @@ class InjectedBugTest {
         };
     }
 
-    private static long findFailingSeed(InjectedBug bug) throws ReflectiveOperationException {
-        for (int offset = 0; offset < MAX_SEED; offset++) {
-            long seed = (getFirstSeed(bug) - 1L + offset) % MAX_SEED + 1;
-            if (LOADER.findViolations(seed).stream()
-                    .anyMatch(line -> line.toString().startsWith(bug.expectedPromise + ":"))) {
-                return seed;
+    /** Returns the first seed from {@link #getFirstSeed} on that finds {@code bug}, whatever the number of workers. */
+    private static long findFailingSeed(InjectedBug bug) throws Exception {
+        if (SeedWorker.isBugCaught(LOADER, bug, getFirstSeed(bug))) {
+            return getFirstSeed(bug);
+        }
+        var nextOffset = new AtomicInteger(1);
+        var foundOffset = new AtomicInteger(MAX_SEED);
+        Callable<Integer> search = () -> {
+            SeedWorker idleWorker = IDLE_WORKERS.poll();
+            SeedWorker worker = idleWorker == null ? new SeedWorker() : idleWorker;
+            for (int offset = nextOffset.getAndIncrement();
+                    offset < foundOffset.get();
+                    offset = nextOffset.getAndIncrement()) {
+                if (worker.runSeed(bug, getSeed(bug, offset))) {
+                    foundOffset.accumulateAndGet(offset, Math::min);
+                }
+            }
+            IDLE_WORKERS.add(worker);
+            return foundOffset.get();
+        };
+        try (var executor = Executors.newFixedThreadPool(WORKER_COUNT)) {
+            for (Future<Integer> result : executor.invokeAll(Collections.nCopies(WORKER_COUNT, search))) {
+                result.get();
             }
         }
-        throw new AssertionError("No seed up to " + MAX_SEED + " violated " + bug.expectedPromise + " with bug=" + bug);
+        assertThat(foundOffset).as("the seeds that missed bug=%s", bug).hasValueLessThan(MAX_SEED);
+        return getSeed(bug, foundOffset.get());
+    }
+
+    private static long getSeed(InjectedBug bug, int offset) {
+        return (getFirstSeed(bug) - 1L + offset) % MAX_SEED + 1;
     }
 }
