@@ -77,6 +77,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 - [Topology in the log](topology.md)
 - [Old entries are replayed only up to a checkpoint](upgrade-checkpoint.md)
+- [History lives in a record store, and a seal changes no answer](sealed-events.md)
 - [Refilling a voter](refill.md)
 - [Reaching a region that the center's leader has no route to](relay-between-center-nodes.md)
 - [Which site may call which method](rpc-access.md)

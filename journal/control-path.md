@@ -75,7 +75,7 @@ import fills it: up to 48 MB in each of two logs. With 8 MB the node has 55 MB o
 was the parallel collector's filler, which is not live. A node now holds about 55 MB plus 254 bytes per device, of which the
 registry has about 84, the observations 32 and the shadows 4.
 
-Finished events still stay in the heap ([state-growth.md](../docs/state-growth.md)). Keeping their rounds in a mapped file would
+Finished events stayed in the heap until they were [sealed](sealed-events.md). Keeping their rounds in a mapped file would
 bound that. We estimated that a device's status would then decode 15 ms of bitmaps for each event that selected it, and snapshots
 would grow as before, so we did not build it.
 

@@ -44,15 +44,15 @@ The conversion is a list of steps over the snapshot's messages, and unchanged fi
 | The frozen copy: 14,848 of Java and 1,805 of messages | 16,653 | |
 | Tests and scripts | 620 | 295 |
 
-The copy still has its queries. A trial that deleted listeners, prefetching and every member that neither the replay nor a step reaches left 11,818 lines of Java.
-It is not applied, since steps that read the old state are still being added.
+Deleting listeners, prefetching and every member that neither the replay nor a step reaches later removed 3,000 of the copy's lines (ec9db464).
+A new step that needs a deleted query takes it back from that commit.
 
 | State, without events | Conversion in three runs, on 4 cores of a loaded machine | Heap before, during and after |
 |---|---|---|
 | A center with 5M devices | 3.8, 4.0 and 5.3 s | 397, 766 and 397 MB |
 | A region with 2M devices | 2.1, 2.6 and 3.1 s | 181, 333 and 180 MB |
 
-Until the checkpoint, the center also holds its decisions and audit log in memory instead of a temporary file.
+Until the checkpoint, the center also holds its decisions and audit log in memory instead of its record store.
 
 ## Tests
 
@@ -60,5 +60,6 @@ Until the checkpoint, the center also holds its decisions and audit log in memor
   the logs of each release's own simulation, from five snapshots each.
 - `check-upgrade.sh` runs 11 nodes and 1,000 devices of the old release. It passed once from each of the four commits, in 620 to 704 s, with 2,234 to 2,346 distinct commands.
   That was before the steps for curtailment periods existed. From 36f9b54 and f5ea7f3c, the loaded machine let the scheduled event begin before the last site was upgraded.
+  With those steps it passed from 36f9b54, 39bdb798 and f594c82f. With record stores and the trimmed copy, it passed from 36f9b54 and f5ea7f3c.
 - Removed, since they applied old entries to the live state machines or tested the fetcher: `Version1ReplayTest`, and one case each of `OpenAdrTableTest`, `UsageWaiverTest`, `RequestRunnerTest`,
   `CompactRoundTest` and `DivergedReplicaTest`. `ConversionTest` took over the two that concern converted state: former members of an exempt home, and a decision's principal.
