@@ -20,6 +20,8 @@ Each entry records a design decision or a run: the problem, the options with the
 ## Selection and control
 
 - [One plan over the whole event](event-plan.md)
+- [The plan decides the rotation](planned-rotation.md)
+- [The forecast of capacity](capacity-forecast.md)
 - [The controlled return of load, and pre-cooling](controlled-return.md)
 - [Events have steps](event-steps.md)
 - [Devices that report late or never, and fixed groups](late-telemetry.md)

@@ -44,7 +44,8 @@ A plan took about 5 ms. Computing one for each standing quote was 9% of the dete
 
 ## Result
 
-[The docs](../docs/plan.md#measured-results) have the figures. Seeds up to 156 guided the design; the study's begin at 998. It ran before silent devices were left out of the
+Of 100 `physical` days, 72 held: 51 of 54 with no limit or one of 3 or 4 hours, 16 of 24 with 2 hours, and 5 of 22 with 1 hour. The `field` fleet held on 0 of 4 days with 1 hour, and on 9 of the 10 others.
+[A later entry](planned-rotation.md) revises the rotation and the diagnosis. Seeds up to 156 guided the design; the study's begin at 998. It ran before silent devices were left out of the
 measured shed, and before the rule on unmeasured shares. The aim of 85 days in 100 is missed. Wrong guess: that the model's error would be the limit.
 Most misses come from control: with a limit of 1 hour, the gross shed reaches several times the target, and both the sampling error and the controller's lag at a rotation grow with it.
 On two such days no target from 65% of the quote upward held either. Not tried: smoothing the control group's mean with the forecast, and spreading the first rotation over more than a quarter of the limit.

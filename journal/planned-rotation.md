@@ -1,0 +1,55 @@
+# The plan decides the rotation
+
+## Problem
+
+Four-hour events at their quote [held](event-plan.md) on 72 of 100 days, and on 5 of 22 under a duration limit of 1 hour. Six quotes were 0.
+Every device left in the last quarter of its limit. On a mild day a released thermostat rebounds by more than it had shed, so each wave of replacements was larger than the last.
+To offset that, rotation raised the limit on commanded load to 500%, whether or not anything rebounded.
+
+## Invariant
+
+The plan chooses the rotation window, each round logs the window of its additions, and the plan and the rounds apply it with the same code.
+A round adds nothing once the commanded load, net of the measured rebound, is at the limit.
+
+## Options
+
+Capacity in MW of the default model with 475,000 devices, a constant load and no spare devices, from an offline calculation in 5-minute steps:
+
+| Policy | Limit 1 h, thermostats at 30%; 45% | Limit 2 h, 30%; 45% | Verdict |
+|---|---|---|---|
+| The last quarter for all | 16; 32 | 45; 80 | Replaced |
+| Earliest limit first, at the lowest even rate | 25; 40 | 64; 91 | It also cuts the replacements short |
+| **The best window for the first devices, and almost none for replacements** | 28; 44 | 69; 94 | Chosen |
+| That, and an early handover to the devices that can last to the end | 28; 45 | 75; 97 | Too little for a second parameter |
+| A linear program over all starts and lengths | 33; 52 | 101; 131 | It swaps most of the target at one instant, and its last devices all expire exactly at the end |
+
+The allowance for rotation is now the measured rebound, within a cap that only the log sets. The cap rose from 300% to 500% of the target, since mild days need it. Meters that show nothing stop at 200%.
+Releases at the limit ignore the measurement, or a restart would release most devices.
+
+## What failed
+
+- **Wrong guess: that the controller's lag caused the misses.** The measured shed mostly stayed within 2% of the target while the true one was 5% to 15% away. The cause is sampling error:
+  its variance is proportional to u / (1 - u) for a used share u, and the target to u, so the relative error is lowest at u = 0.5, and only 13% below that at u = 0.75.
+  More spare devices therefore gain little. Of six design days with a limit of 1 hour, none held.
+- **Spare devices by the predicted standard error** lowered the quotes of small fleets, and did nothing for a large one's model error. They now grow with the rebound, and the preview states the sampling error.
+- **Replacing a release's whole effect at once** kept the measured shed up to 12% above the target late in an event. A round now replaces only the part that is due.
+- **A running plan showed a capacity of 0 for two hours** of an event that kept delivering. Half of the target failed at its own limit on commanded load, so the bisection went downward. The search now descends from the top.
+- Not built: counting long-released devices as controls. It would lower the standard error by about a fifth, and rest on the rebound's modelled tail.
+
+## Result
+
+[The docs](../docs/plan.md#measured-results) have the figures. Seeds up to 172 guided the design. The aim of 85 days in 100 is **missed** with 500,000 devices. The study was stopped after 47 of its 100 days, for lack of CPU time.
+It is not exactly the earlier study: its regions now have 14 days of readings and a weather forecast, and its series are longer.
+
+Open: the plan has no margin against the limit on commanded load. Both days that ended far below their quote reached about 700% in a repetition.
+A margin would make more quotes 0, because that limit scales with the target.
+
+| Related case | Before | After |
+|---|---|---|
+| Shed 6 minutes after a decrease by 90%; by 98% (`field`, 200,000 devices, seed 3) | 338%; 2,313% | The same |
+| A duration limit inside the restore window; dead meters without history | Open | Not addressed |
+| Quote of unmeasured water heaters that run all the time | 0 | In proportion to their load |
+
+## Changed tests
+
+`QuoteTest` overloads its event with 1.6 times the quote instead of 1.35, because the quote now has more spare devices: at 1.35 the event ended at 77% of its target, and the test needs under 50%. Its assertions are unchanged.
