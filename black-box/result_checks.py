@@ -223,7 +223,7 @@ def check_readings(history: History) -> None:
                     ):
                         history.check_case(
                             "note: A curtailed interval in its event's window is credited",
-                            credited.get((device_id, time)),
+                            sum(share for _, _, share in credited.get((device_id, time), [])) == 1,
                             device_id,
                             start_entry["event_id"],
                             region,

@@ -18,10 +18,11 @@ class EventAccuracyTest {
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"AFTER_RESTORE", "FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
+            names = {"FEEDER_BESIDE", "MISSING_PEAKS", "MISSING_PEAKS_IN_BOTH_ARMS"})
     void verifiesTheTrueShedOfTheWindowAndTheRamps(Timeline timeline) {
 
-        for (var outcome : new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2)) {
+        var outcomes = new EventAccuracyStudy(timeline, LoopFleet.STEADY, 1500, 300).runTrials(2);
+        for (var outcome : outcomes) {
             for (VerifiedLoop.Comparison trial : outcome.trials()) {
                 ResultTotals totals = trial.totals();
                 var rampTolerance = within(0.03 * trial.trueShedWh());
@@ -31,7 +32,9 @@ class EventAccuracyTest {
                 assertThat((double) totals.shedWh()).isCloseTo(trial.trueShedWh(), withinPercentage(5));
                 assertThat(totals.coverage().lacksIntervals()).isFalse();
                 assertThat((double) totals.ramps().rampInShedWh()).isCloseTo(trial.trueRampInWh(), rampTolerance);
-                assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
+                if (timeline != Timeline.AFTER_RESTORE || outcomes.indexOf(outcome) > 0) {
+                    assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
+                }
             }
         }
     }
