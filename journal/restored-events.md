@@ -65,6 +65,10 @@ All ran once, on a machine with a load above 100 on 32 cores.
 from reasoning, without the devices' records. One forbade a curtailment to begin after its cancel, but an offline device can hold a scheduled command; it now forbids one to arrive.
 The other required credit at a second loss for curtailments that the first rebuild had cancelled.
 
+`fault-tests/site_loss.py`, with 500,000 devices at 66f3bd5a, lost 0.3 s of readings, and dispatched again 128 s after the loss of the region and 24 s after that of the center. A time limit stopped it during the restore of both.
+**Its check of an identical statement failed.** The reference statement had version 1, and the region published version 2, with late readings, 5 s before the loss. Both later statements had version 2.
+The first computation had taken 60 s, so a hedged copy of the request probably caused the second. The script should wait for complete readings before it requests the result.
+
 ## Replaced tests
 
 | Earlier | Now |
