@@ -39,10 +39,11 @@ Each run had 20,000 devices and two clouds, on 6 cores of a heavily shared machi
 | Run | Reach of the clouds' devices, p95 | Result against the truth | Older commands applied |
 |---|---|---|---|
 | `cloud-faults.yaml` | 46 s at the dispatch, and 311 s at the cancel, during which a cloud was down for 300 s | +2.2% | 0 of 20,839 |
+| The same, on a later build | Never: 91% within 60 s at the dispatch. 311 s at the cancel | -11.6%, from 90% of the readings | 0 of 21,234 |
 | No outage; one cloud with groups of 10, and half of the water heaters unmetered | 32 s and 27 s | -0.3% | 0 of 15,696 |
 
 The first history has 715 violations of the native P4, such as a curtailment that the vendor accepted 4 s after the cancel. The first check of the vendors' bounds left 7. They
-went away once the check knew that the vendor drops a command at an opt-out, as it had in the three that we read. The second run had one violation of P2: the simulated cloud logged a
+went away once the check knew that the vendor drops a command at an opt-out, as it had in the three that we read. The repetition had none. It asks for the result 11 minutes after the cancel, and the slow cloud can take 20 to publish. The last run had one violation of P2: the simulated cloud logged a
 group's release without an event for a member that had opted out.
 
 ## The OpenADR server
