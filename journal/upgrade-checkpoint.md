@@ -60,6 +60,6 @@ Until the checkpoint, the center also holds its decisions and audit log in memor
   the logs of each release's own simulation, from five snapshots each.
 - `check-upgrade.sh` runs 11 nodes and 1,000 devices of the old release. It passed once from each of the four commits, in 620 to 704 s, with 2,234 to 2,346 distinct commands.
   That was before the steps for curtailment periods existed. From 36f9b54 and f5ea7f3c, the loaded machine let the scheduled event begin before the last site was upgraded.
-  With those steps it passed from 36f9b54, 39bdb798 and f594c82f. With record stores and the trimmed copy, it passed from 36f9b54 and f5ea7f3c.
+  With those steps it passed from 36f9b54, 39bdb798 and f594c82f. With record stores and the trimmed copy, it passed from 36f9b54, f594c82f and f5ea7f3c, and was not run from 39bdb798.
 - Removed, since they applied old entries to the live state machines or tested the fetcher: `Version1ReplayTest`, and one case each of `OpenAdrTableTest`, `UsageWaiverTest`, `RequestRunnerTest`,
   `CompactRoundTest` and `DivergedReplicaTest`. `ConversionTest` took over the two that concern converted state: former members of an exempt home, and a decision's principal.
