@@ -39,3 +39,17 @@ A process therefore needs no durable state: what it has lost, it reads again.
 
 A fleet process has the same limit of open files. Shards already existed, but each follows the timeline by itself, so an exemption could select only
 the first shard's devices. The runner now starts workers and calls them over their standard input.
+
+## Measurements
+
+Each is one run, on a shared machine with a load average of up to 400.
+
+| Scenario | Result |
+|---|---|
+| `many-connections.yaml`, first run | It collapsed: replies missed the send window of 200 ms, and devices kept reconnecting. The relay now allows 0.5 s of transit |
+| `many-connections.yaml` | 99,987 of 100,000 connected at the start. At most 18,233 open files were sampled in a process, and about 395 in a node. Reach p95: 10.9 s for the submit, 2.75 s for the amend, 29 s for a cancel with two processes killed. **21 violations of P7** |
+| `relay-faults.yaml` | No violation |
+| `mixed-fleet.yaml --device-count 30000 --set cluster.center_nodes=1` | Reach p95 of the submit: 1.5 to 1.6 s for CoAP, MQTT and OCPP, 32 s for the cloud. From the tenth minute, 12 of 16 were within 5% of the target, and the other four 5.5 to 5.8% above it. The result was 3.1% low. The run's own checker, which had no bounds for vendors yet, found 40 violations of P4; with those bounds the same history has none |
+
+The five sampled violations of P7 were chargers with 1 Wh too much. The suspected cause is that `RegisterSeries` takes the first sample within 3 s
+after a boundary as its register, such as one at a reconnect. `mixed-fleet.yaml` has not run at its full size.
