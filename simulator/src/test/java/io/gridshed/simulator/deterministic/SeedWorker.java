@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,9 @@ final class SeedWorker implements AutoCloseable {
         try {
             return loader.findViolations(seed).stream()
                     .anyMatch(line -> line.toString().startsWith(bug.expectedPromise + ":"));
+        } catch (InvocationTargetException _) {
+            // A bug that loses committed entries can abort the run before any checker has judged it.
+            return false;
         } finally {
             InjectedBug.setActiveBug(null);
         }
