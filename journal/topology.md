@@ -26,7 +26,8 @@ Our first design had each leader make its log's members equal to the topology. O
 and it flaps between leaders whose files differ. So the center logs which nodes were added and removed, and a leader does only that.
 
 Region time and the confirmation of rounds counted the configured voters. With a live topology, adding a second voter that nobody starts would have made the first one's clock
-invalid after a minute. They now count the nodes that are both listed and members of the log.
+invalid after a minute. They now count the nodes that are both listed and members of the log. The simulated log reported no members, so each simulated node then took itself for a sole voter,
+and 2% of the seeds failed with skewed clocks until it did.
 
 ## Observations
 

@@ -4,7 +4,8 @@ A seed replays only at its commit.
 
 ## Open
 
-Neither of these seeds at be37712c is traced. In 4010020, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
+None of these is traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
+So it does in 4010064, and in 5310236 and 5320258 at e3e8a085. In 4010105 a device curtails outside its periods, and in 5310163 at e3e8a085 a charger gets no cancel.
 
 ## Seed 92 at 92d2723e
 
