@@ -97,7 +97,7 @@ final class SimulatedEquipment {
             recordRow(DeviceLogKind.CURTAILMENT_ENDED, running, /* isRelease= */ false);
             running = null;
         }
-        if (isDue && running == null) {
+        if (isDue && running == null && !held.isShortening()) {
             running = held;
             recordRow(DeviceLogKind.CURTAILMENT_STARTED, held, /* isRelease= */ false);
         }

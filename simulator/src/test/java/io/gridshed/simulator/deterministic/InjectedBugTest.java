@@ -46,15 +46,15 @@ class InjectedBugTest {
             case RELEASE_TOKEN_FOR_CURTAILMENT -> 1;
             case EXPIRY_BY_WALL_CLOCK -> 2;
             case NO_DEDUPLICATION_OF_READINGS -> 2;
-            case NO_REVISION_CHECK_ON_ROUNDS -> 6;
-            case ROUNDS_IGNORE_EXEMPTIONS -> 5;
-            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 26;
-            case ROUNDS_IGNORE_SCOPE -> 14;
+            case NO_REVISION_CHECK_ON_ROUNDS -> 63;
+            case ROUNDS_IGNORE_EXEMPTIONS -> 7;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 38;
+            case ROUNDS_IGNORE_SCOPE -> 15;
             case EVENT_ACCEPTED_WITHOUT_QUOTE -> 20;
-            case NO_READ_BARRIER -> 49;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 66;
-            case ROUNDS_DEPEND_ON_CENTER -> 84;
-            case NO_RESTART_RULE -> 196;
+            case NO_READ_BARRIER -> 65;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 80;
+            case ROUNDS_DEPEND_ON_CENTER -> 116;
+            case NO_RESTART_RULE -> 506;
         };
     }
 
