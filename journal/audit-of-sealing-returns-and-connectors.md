@@ -7,7 +7,7 @@ Fleets had 120 to 3,000 devices on an overloaded machine, so it says nothing abo
 
 | Commit | Subject and faults | Promise: cases without a violation |
 |---|---|---|
-| cbd4ad62 | 9 overlapping events with moves and outages, then sealed. SIGKILL of every node, and an archive restore of all three sites | Equal results, proofs, command histories, season counts and first audit entries: 194 answers at each step. Replayed keys: 26, twice. Late amends, cancels and reused identifiers: 36. Shares sum to one: 1,166. Curtailed intervals count: 954. Statement: 108 homes. A correction by 10 Wh of a shared interval changed the payment by 10 Wh |
+| cbd4ad62 | 9 overlapping events with moves and outages, then sealed. SIGKILL of every node, and an archive restore of all three sites | Equal results, proofs, command histories, season counts and first audit entries, in 194 answers at each step. Only event statuses differed. Replayed keys: 26, twice. Late amends, cancels and reused identifiers: 36. Shares sum to one: 1,166. Curtailed intervals count: 954. Statement: 108 homes. A correction by 10 Wh of a shared interval changed the payment by 10 Wh |
 | 3a724e22 | `sealed_events.py` with 40 events: emptied disks, SIGKILL, restore | Equal answers: 79 after each. Equal replicas |
 | cbd4ad62 | A ramp limit of 0.1 MW a minute; SIGKILL of both sites during a ramp | `immediate` after a limited cancel, at the center or the region: 269 devices in 5 events. Exemptions and opt-outs in a cancel's ramp, a restore window and pre-cooling: 12. Postponing, amending or cancelling ends pre-cooling: 47. Hard end: 56. Curtailed intervals count, late returns as ramp-out: 1,726 |
 | bad6700e | `black-box/run_load.py`, seed 902, changed to thermostats, pre-cooling, ramp and rebound limits, and early sealing. 41 faults of 15 kinds | P1: 17,090. P2: 20,101. P3: 1,175 amended ends. P4: 13,860. P5: 6,018. P6: 124. P7: 1,555. P8: 3,159. P10: 6,018. Four checks fired; see below |
@@ -60,3 +60,7 @@ Our wrong guesses:
 | P4 and P1 behind connectors | Wider than the docs. `ConnectorOutages` lets one failed process or cloud excuse all devices of that transport. `findAcceptanceDeadline` allows curtailments until 45 s after any such outage, although the docs excuse only a paused process. We therefore checked the three histories again without exceptions |
 | The return by a cancel's hard end | New. It skips events with two cancels, such as `immediate` after a ramp |
 | The simulation's checkers of periods, ownership and convergence; `model/` | No new exception. The first two are stricter |
+| P2 compares only the event for equipment; a vendor's P1 and P4 end at its acceptance | As the guarantees state. Native devices are checked as before |
+| `checkHardEnd` allows 12 minutes | The documented bound, and only for events with a ramp limit |
+| `CenterEventsTest` detects a changed audit record only in a converted snapshot | Weaker, as is the product: a start no longer recomputes the chain, so that takes `audit verify` |
+| `QuoteTest` asks for 1.6 times the quote, instead of 1.35 | Weaker: a quote can be further below the capacity, and the alarm has an easier case |
