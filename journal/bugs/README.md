@@ -298,3 +298,4 @@ What became of each untried suspicion is listed by area: [access](../leads-of-ac
 A second reader has [reviewed the changed checks](../review-of-changed-checks.md). The independent tests' [scripts and their results](independent-scripts.md) are listed too.
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
+- [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)

@@ -7,6 +7,8 @@ A seed replays only at its commit.
 None of these is traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
 So it does in 4010064, and in 5310236 and 5320258 at e3e8a085. In 4010105 a device curtails outside its periods, and in 5310163 at e3e8a085 a charger gets no cancel.
 
+In 5470131 at bc4d1aba, a connector sends a charger its earlier lease 1.8 s after an amend to an earlier end was acknowledged, and the release 0.9 s later. The checker reports P5.
+
 ## Seed 92 at 92d2723e
 
 Acknowledged readings stayed in an outbox. North committed the release of `north-device-3` at 51 s. Its second entry, which ends the period, follows only

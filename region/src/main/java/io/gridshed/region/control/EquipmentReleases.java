@@ -3,12 +3,14 @@ package io.gridshed.region.control;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.server.region.proto.UnreleasedEquipment;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -33,15 +35,23 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
                         .iterator()),
                 deviceIndex -> state.getRegistry().getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE);
         Int2LongMap endsMillis = state.getLastCurtailmentEndsMillis(equipment);
+        // A restored or rebuilt cell does not know the leases that its predecessor granted.
+        long unknownEndMillis = state.getLogGaps().stream()
+                .mapToLong(gap -> (gap.getEndMillis() == 0 ? control.getRegionTimeMillis() : gap.getEndMillis())
+                        + ControlTiming.MAX_LEASE.toMillis())
+                .max()
+                .orElse(0);
+        IntToLongFunction getEndMillis = deviceIndex -> Math.max(unknownEndMillis, endsMillis.get(deviceIndex));
         long expiredMillis =
                 control.isClockValid() ? control.getRegionTimeMillis() - OwnershipEnds.SKEW_MARGIN_MILLIS : 0;
         RoaringBitmap leased =
-                Bitmaps.filterBitmap(equipment, deviceIndex -> endsMillis.get(deviceIndex) > expiredMillis);
+                Bitmaps.filterBitmap(equipment, deviceIndex -> getEndMillis.applyAsLong(deviceIndex) > expiredMillis);
         RoaringBitmap unreleased = RoaringBitmap.andNot(leased, observations.filterConfirmedDevices(leased));
         return UnreleasedEquipment.newBuilder()
                 .setDeviceCount(unreleased.getCardinality())
                 .setExpiryMillis(unreleased.stream()
-                        .mapToLong(deviceIndex -> endsMillis.get(deviceIndex) + OwnershipEnds.SKEW_MARGIN_MILLIS)
+                        .mapToLong(
+                                deviceIndex -> getEndMillis.applyAsLong(deviceIndex) + OwnershipEnds.SKEW_MARGIN_MILLIS)
                         .max()
                         .orElse(0))
                 .build();
