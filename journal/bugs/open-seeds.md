@@ -4,7 +4,9 @@ A seed replays only at its commit.
 
 ## Open
 
-None of these is traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
+In 5460338 at 3b7c496a, `south-device-4` is curtailed throughout the interval from 420 s, but no result has a share of it.
+
+Neither that nor the following is traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
 So it does in 4010064, and in 5310236 and 5320258 at e3e8a085. In 4010105 a device curtails outside its periods, and in 5310163 at e3e8a085 a charger gets no cancel.
 
 In 5470131 at bc4d1aba, a connector sends a charger its earlier lease 1.8 s after an amend to an earlier end was acknowledged, and the release 0.9 s later. The checker reports P5.

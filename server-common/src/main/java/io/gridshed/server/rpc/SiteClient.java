@@ -56,6 +56,11 @@ public final class SiteClient implements SiteCaller {
 
     /** Returns the direct channel to the node that answered last. */
     Channel getPreferredChannel() {
+        if (directChannels.isEmpty()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("site=" + site + " is not in this node's topology yet")
+                    .asRuntimeException();
+        }
         return directChannels.get(preferredIndex);
     }
 

@@ -69,6 +69,14 @@ class SiteClientTest {
     }
 
     @Test
+    void failsARelayToAnUnknownSiteAsRetryable() {
+        var client = new SiteClient("west", List.of(), List.of());
+
+        assertThatThrownBy(client::getPreferredChannel)
+                .matches(failure -> SiteClient.isRetryable(Status.fromThrowable(failure)));
+    }
+
+    @Test
     void skipsAStoppedNodeAndASilentNode() throws IOException {
         startServer("north-2", (_, _) -> {});
         startAnsweringServer("north-3");
