@@ -21,6 +21,7 @@ const ADDED_COLUMNS = [
   "ramp_out_shed_wh",
   "interval_shares",
   "curtailed_spans",
+  "unit",
 ];
 
 /**
@@ -64,6 +65,7 @@ export function flattenRow({ participant, ...row }) {
       curtailed_spans: (participant.curtailed_spans ?? [])
         .map((span) => `${span.start_seconds}..${span.end_seconds}:${span.source}`)
         .join(" "),
+      unit: participant.unit ? `${participant.unit.first}..${participant.unit.last}` : "",
     }),
   };
 }

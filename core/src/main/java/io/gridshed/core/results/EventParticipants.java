@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.RangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
@@ -21,6 +22,7 @@ import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.UnitSpan;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
@@ -31,6 +33,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,7 @@ public final class EventParticipants {
     private final List<IntervalRange> creditedIntervals;
     private final List<IntervalRange> pauses;
     private final IntervalRange compared;
+    private final Map<Integer, UnitSpan> spansByRepresentative = new ConcurrentHashMap<>();
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -154,7 +158,7 @@ public final class EventParticipants {
     /**
      * Returns the participants of a page.
      *
-     * @param previousRows the same page of the preceding version. A device keeps the home, feeder and metering that it
+     * @param previousRows the same page of the preceding version. A device keeps the home, feeder, metering and unit that it
      *     had there, so that a later change of the registry does not move a payment. See also {@link SignedCredit}.
      */
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
@@ -235,7 +239,23 @@ public final class EventParticipants {
                         : metering,
                 shares.handoverSeconds(),
                 hasShares ? intervalShares : null,
-                hasShares ? ownership.listSpans(member, timeline) : null);
+                hasShares ? ownership.listSpans(member, timeline) : null,
+                hasShares ? findUnit(deviceIndex, previous) : null);
+    }
+
+    private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {
+        if (previous != null) {
+            return previous.unit();
+        }
+        RandomizationUnits units = registry.getUnits();
+        if (!units.isGrouped(deviceIndex)) {
+            return null;
+        }
+        return spansByRepresentative.computeIfAbsent(units.findRepresentative(deviceIndex), first -> {
+            RoaringBitmap members = units.expandToUnits(RoaringBitmap.bitmapOf(first));
+            members.add(first);
+            return new UnitSpan(first, members.last());
+        });
     }
 
     private void addExclusions(List<IntervalRange> ranges, List<IntervalShare> shares) {

@@ -1,12 +1,15 @@
 package io.gridshed.core.results;
 
+import com.google.common.collect.Iterables;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
 import io.gridshed.core.verification.ArmSums;
 import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.ErrorMoments;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.StratumKey;
 import io.gridshed.core.verification.StratumStatistics;
 import io.gridshed.core.verification.TreatedSums;
+import io.gridshed.core.verification.UnitStatistics;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier.VerifiedPage;
 import java.util.HashMap;
@@ -15,7 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Accumulates the totals of a version. Add pages in ascending order, or the last digit may vary. Not thread-safe. */
+/** Accumulates the totals of a version. Add all pages, in ascending order, before reading any. Not thread-safe. */
 public final class ResultSummary {
     /**
      * Skewed loads make a t interval too narrow, by a share proportional to the squared skewness over the number of controls.
@@ -29,9 +32,11 @@ public final class ResultSummary {
     private static final double HANDOVER_RELATIVE_ERROR = 0.75;
 
     private final VerificationParameters parameters;
-    private final Map<StratumKey, StratumStatistics> statistics = new TreeMap<>();
+    private final UnitStatistics units = new UnitStatistics();
+    private final Map<StratumKey, StratumStatistics> statistics = units.getStrata();
     private final RowSums rows = new RowSums();
     private final TreatedSums treated;
+    private int lastDeviceIndex = -1;
 
     public ResultSummary(VerificationParameters parameters) {
         this.parameters = parameters;
@@ -40,7 +45,10 @@ public final class ResultSummary {
 
     public static ResultSummary summarizePage(VerifiedPage page) {
         ResultSummary summary = new ResultSummary(page.parameters());
-        summary.statistics.putAll(page.statistics());
+        summary.units.addPage(page.statistics(), /* lastDeviceIndex= */ -1);
+        if (!page.rows().isEmpty()) {
+            summary.lastDeviceIndex = page.rows().getLast().participant().deviceIndex();
+        }
         summary.treated.addSums(page.treatedSums());
         page.rows().forEach(summary.rows::addRow);
         return summary;
@@ -49,20 +57,25 @@ public final class ResultSummary {
     public void addSummary(ResultSummary other) {
         rows.addSums(other.rows);
         treated.addSums(other.treated);
-        other.statistics.forEach((key, stratum) ->
-                statistics.computeIfAbsent(key, _ -> new StratumStatistics()).addStatistics(stratum));
+        units.addPage(other.units, other.lastDeviceIndex);
     }
 
     public ResultTotals computeTotals() {
+        units.closeUnitsThrough(Integer.MAX_VALUE);
         boolean isFirstVersion = parameters.usesFirstMethodVersion();
         var samplingVariance = new VarianceSum();
         double roundingErrorWh = 0;
         for (StratumStatistics stratum : statistics.values()) {
             if (stratum.getTreatedCount() > 0) {
-                samplingVariance.addVariance(stratum.computeVariance(parameters), stratum.getControlCount() - 1);
+                if (isFirstVersion) {
+                    samplingVariance.addVariance(stratum.computeVariance(parameters), stratum.getControlCount() - 1);
+                } else {
+                    samplingVariance.addUnits(stratum.getWholeUnits());
+                }
                 roundingErrorWh += stratum.getRoundingErrorWh();
             }
         }
+        units.listMixedUnits().forEach(samplingVariance::addUnits);
         long degreesOfFreedom = samplingVariance.computeDegreesOfFreedom();
         double standardErrorWh = isFirstVersion
                 ? Math.sqrt(samplingVariance.getVariance())
@@ -84,11 +97,12 @@ public final class ResultSummary {
                         isFirstVersion ? null : degreesOfFreedom,
                         isFirstVersion ? null : rows.ramps,
                         isFirstVersion ? null : computeCoverage(degreesOfFreedom),
-                        computeReducedHoldout(degreesOfFreedom))
+                        computeReducedHoldout(samplingVariance.getVariance(), degreesOfFreedom))
                 .withConfidenceInterval(standardErrorWh);
     }
 
     public List<StratumSummary> summarizeStrata(List<ControlSums> controlSums) {
+        units.closeUnitsThrough(Integer.MAX_VALUE);
         return controlSums.stream()
                 .map(sums -> {
                     StratumStatistics stratum = statistics.getOrDefault(sums.key(), new StratumStatistics());
@@ -118,9 +132,11 @@ public final class ResultSummary {
         double factor = computeSkewnessFactor(degreesOfFreedom);
         double variance = factor * factor * samplingVariance + computeHandoverVariance();
         if (parameters.resolveMethodVersion() >= 3) {
-            // A device without two controls of its own has a sampling error too, which only its own figure can
-            // indicate.
-            variance += treated.getSquaredNoMarginShedSum();
+            // Only its own figure can indicate the sampling error of shed without two control units.
+            variance += units.getSquaredNoMarginShedSum();
+            for (StratumStatistics stratum : statistics.values()) {
+                variance += stratum.computeSoleUnitShedWh() * stratum.computeSoleUnitShedWh();
+            }
         }
         return Math.sqrt(variance);
     }
@@ -146,9 +162,10 @@ public final class ResultSummary {
     private double computeSkewnessFactor(long degreesOfFreedom) {
         double variance = 0;
         double thirdMoment = 0;
-        for (StratumStatistics stratum : statistics.values()) {
-            variance += stratum.getControlVariance();
-            thirdMoment += stratum.getControlThirdMoment();
+        for (ErrorMoments moments : Iterables.concat(
+                Iterables.transform(statistics.values(), StratumStatistics::getWholeUnits), units.listMixedUnits())) {
+            variance += moments.getControlVariance();
+            thirdMoment += moments.getControlThirdMoment();
         }
         double squaredSkewness = variance == 0 ? 0 : thirdMoment * thirdMoment / (variance * variance * variance);
         return 1 + SAMPLE_SKEWNESS_WEIGHT * squaredSkewness + PRIOR_SKEWNESS_WEIGHT / (double) (degreesOfFreedom + 1);
@@ -178,13 +195,19 @@ public final class ResultSummary {
                 treated.getMeasuredIntervalCount(),
                 parameters.resolveEventFacts().unfinishedIntervalCount(),
                 rows.estimatedShedWh,
-                Math.round(treated.getNoMarginShedWh()),
-                treated.getNoMarginDeviceCount(),
+                Math.round(treated.getNoMarginShedWh()
+                        + statistics.values().stream()
+                                .mapToDouble(StratumStatistics::computeSoleUnitShedWh)
+                                .sum()),
+                treated.getNoMarginDeviceCount()
+                        + statistics.values().stream()
+                                .mapToLong(StratumStatistics::countSoleUnitDevices)
+                                .sum(),
                 missingErrorWh == 0 ? null : missingErrorWh);
     }
 
     /** The variance that a stratum's controls contribute is inversely proportional to their number. */
-    private @Nullable ReducedHoldout computeReducedHoldout(long degreesOfFreedom) {
+    private @Nullable ReducedHoldout computeReducedHoldout(double samplingVariance, long degreesOfFreedom) {
         EventFacts event = parameters.resolveEventFacts();
         long commandedCount =
                 event.usedHoldoutCounts().stream().mapToLong(Integer::longValue).sum();
@@ -195,12 +218,18 @@ public final class ResultSummary {
         statistics.forEach((key, stratum) ->
                 controlCounts.merge(event.findDesignStratum(key.stratum()), stratum.getControlCount(), Long::sum));
         double variance = 0;
+        double stratumVarianceSum = 0;
         for (Map.Entry<StratumKey, StratumStatistics> entry : statistics.entrySet()) {
             int designStratum = event.findDesignStratum(entry.getKey().stratum());
             double usedCount = event.countUsedHoldout(designStratum);
             double fullCount = usedCount + (double) controlCounts.getOrDefault(designStratum, 0L);
             variance += entry.getValue().computeVariance(parameters)
-                    - entry.getValue().getControlVariance() * usedCount / Math.max(1, fullCount);
+                    - entry.getValue().getUnitParts().getControlVariance() * usedCount / Math.max(1, fullCount);
+            stratumVarianceSum += entry.getValue().computeVariance(parameters);
+        }
+        if (!units.listMixedUnits().isEmpty() && stratumVarianceSum > 0) {
+            // The covariances between strata shrink with their variances.
+            variance *= samplingVariance / stratumVarianceSum;
         }
         return new ReducedHoldout(commandedCount, Math.round(computeStandardError(variance, degreesOfFreedom)));
     }

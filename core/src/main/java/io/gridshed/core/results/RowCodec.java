@@ -13,6 +13,7 @@ import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.UnitSpan;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical form of a row: the text of its {@link #COLUMNS}, each as a big-endian 32-bit length and UTF-8. These
@@ -62,7 +64,8 @@ public final class RowCodec {
             "ramp_in_shed_wh",
             "ramp_out_shed_wh",
             "interval_shares",
-            "curtailed_spans");
+            "curtailed_spans",
+            "unit");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -130,6 +133,8 @@ public final class RowCodec {
             fields.add(formatList(
                     participant.resolveCurtailedSpans(),
                     span -> span.startSeconds() + ".." + span.endSeconds() + ":" + span.source()));
+            UnitSpan unit = participant.unit();
+            fields.add(unit == null ? "" : unit.first() + ".." + unit.last());
         }
         return fields;
     }
@@ -150,11 +155,12 @@ public final class RowCodec {
                         Integer.parseInt(field.next()),
                         field.next().equals(TREATED_ARM),
                         field.next(),
-                        parseList(field.next(), RowCodec::parseRange),
+                        parseList(field.next(), text -> parseRange("excluded_intervals", text)),
                         isVersion1 ? null : addedField.next(),
                         isVersion1 ? null : Integer.valueOf(addedField.next()),
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseShare) : null,
-                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null),
+                        sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null,
+                        sharingField.hasNext() ? parseUnit(sharingField.next()) : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),
@@ -244,9 +250,17 @@ public final class RowCodec {
                 : LIST_SPLITTER.splitToStream(text).map(parser).toList();
     }
 
-    private static IntervalRange parseRange(String text) {
+    private static @Nullable UnitSpan parseUnit(String text) {
+        if (text.isEmpty()) {
+            return null;
+        }
+        IntervalRange range = parseRange("unit", text);
+        return new UnitSpan(range.start(), range.end());
+    }
+
+    private static IntervalRange parseRange(String column, String text) {
         List<String> limits = Splitter.on("..").splitToList(text);
-        checkArgument(limits.size() == 2, "excluded_intervals='%s' is not START..END", text);
+        checkArgument(limits.size() == 2, "%s='%s' is not START..END", column, text);
         return new IntervalRange(Integer.parseInt(limits.getFirst()), Integer.parseInt(limits.getLast()));
     }
 

@@ -1,5 +1,6 @@
 package io.gridshed.core.results;
 
+import io.gridshed.core.verification.ErrorMoments;
 import org.apache.commons.math3.distribution.TDistribution;
 
 /** A sum of independent variance estimates, with its Welch-Satterthwaite degrees of freedom. Not thread-safe. */
@@ -21,6 +22,12 @@ final class VarianceSum {
             squaredVariancePerDegree += addend * addend / (double) degreesOfFreedom;
             totalDegreesOfFreedom += degreesOfFreedom;
         }
+    }
+
+    /** A single unit has a variance, and so a degree of freedom, if other units share its strata. */
+    void addUnits(ErrorMoments units) {
+        double addend = units.computeVariance();
+        addVariance(addend, Math.max(units.getUnitCount() - 1, addend > 0 ? 1 : 0));
     }
 
     double getVariance() {

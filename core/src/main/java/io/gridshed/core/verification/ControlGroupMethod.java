@@ -11,7 +11,7 @@ interface ControlGroupMethod {
     Estimate estimateBaseline(Participant participant);
 
     /** Adds the residuals of the control that was estimated last to the variance of its stratum. */
-    void addResiduals(Baseline baseline, StratumStatistics statistics);
+    void addResiduals(Baseline baseline, UnitSpan unit, StratumKey key, UnitStatistics statistics);
 
     /** Returns whether the variance covers {@code position} of the device that was last estimated from controls. */
     boolean hasVariance(int position);

@@ -82,9 +82,10 @@ final class ControlGroupVersion1 implements ControlGroupMethod {
     }
 
     @Override
-    public void addResiduals(Baseline baseline, StratumStatistics statistics) {
-        statistics.addUnweightedControl(
-                baseline.subtractReadings(device.eventDayValues, device.credit, 0, windowCount, 0)
+    public void addResiduals(Baseline baseline, UnitSpan unit, StratumKey key, UnitStatistics statistics) {
+        statistics
+                .getStratum(key)
+                .addUnweightedControl(baseline.subtractReadings(device.eventDayValues, device.credit, 0, windowCount, 0)
                         .unroundedWh());
     }
 

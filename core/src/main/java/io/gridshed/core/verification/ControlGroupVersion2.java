@@ -107,9 +107,11 @@ final class ControlGroupVersion2 implements ControlGroupMethod {
     }
 
     @Override
-    public void addResiduals(Baseline baseline, StratumStatistics statistics) {
-        checkNotNull(currentModel)
-                .addResiduals(baseline, device.eventDayValues, device.credit.getPositions(), statistics);
+    public void addResiduals(Baseline baseline, UnitSpan unit, StratumKey key, UnitStatistics statistics) {
+        statistics.addControl(
+                unit,
+                key,
+                checkNotNull(currentModel).computeError(baseline, device.eventDayValues, device.credit.getPositions()));
     }
 
     @Override

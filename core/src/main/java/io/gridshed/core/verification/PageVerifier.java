@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.verification.Baseline.Difference;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +17,7 @@ final class PageVerifier {
     private final Positions positions;
     private final DeviceInputs device;
     private final ControlGroupMethod controlGroup;
-    private final Map<StratumKey, StratumStatistics> statistics = new HashMap<>();
+    private final UnitStatistics statistics = new UnitStatistics();
     private final TreatedSums treatedSums;
     private final InputHasher hasher = new InputHasher();
 
@@ -39,7 +38,14 @@ final class PageVerifier {
 
     Verifier.VerifiedPage computeRows(List<Participant> page) {
         List<ResultRow> rows = new ArrayList<>(page.size());
-        page.forEach(participant -> rows.add(createRow(participant, estimateBaseline(participant))));
+        for (Participant participant : page) {
+            rows.add(createRow(participant, estimateBaseline(participant)));
+            UnitSpan unit = participant.resolveUnit();
+            if (unit.last() == participant.deviceIndex()
+                    && unit.first() >= page.getFirst().deviceIndex()) {
+                statistics.closeUnit(unit);
+            }
+        }
         return new Verifier.VerifiedPage(parameters, rows, statistics, treatedSums);
     }
 
@@ -174,23 +180,24 @@ final class PageVerifier {
     private void addToSums(Participant participant, Estimate estimate, Difference shed, int ownedCount) {
         Baseline baseline = estimate.baseline();
         StratumKey key = estimate.stratumKey();
+        double noMarginWh = 0;
         if (participant.treated()) {
             treatedSums.addExpectedIntervals(ownedCount);
             if (baseline != null) {
-                treatedSums.addDevice(
+                noMarginWh = treatedSums.addDevice(
                         baseline,
                         device.eventDayValues,
                         device.credit,
                         shed,
                         position -> key != null && controlGroup.hasVariance(position));
+                statistics.addNoMarginShed(participant.resolveUnit(), noMarginWh);
             }
         }
         if (baseline != null && key != null && shed.intervalCount() > 0) {
-            StratumStatistics stratum = statistics.computeIfAbsent(key, _ -> new StratumStatistics());
             if (participant.treated()) {
-                stratum.addTreated(shed);
+                statistics.getStratum(key).addTreated(shed, noMarginWh);
             } else {
-                controlGroup.addResiduals(baseline, stratum);
+                controlGroup.addResiduals(baseline, participant.resolveUnit(), key, statistics);
             }
         }
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param intervalShares the event's shares of a device that other events or regions have too. A later element overrides an earlier
  *     one. It is null before method version 4.
  * @param curtailedSpans in time order, if another event curtails participants during the window; null before method version 4
+ * @param unit the devices that were randomized together with this one; null if there is none, and before method version 4
  */
 public record Participant(
         String deviceId,
@@ -32,7 +33,8 @@ public record Participant(
         @Nullable String metering,
         @Nullable Integer handoverSeconds,
         @Nullable List<IntervalShare> intervalShares,
-        @Nullable List<CurtailedSpan> curtailedSpans) {
+        @Nullable List<CurtailedSpan> curtailedSpans,
+        @Nullable UnitSpan unit) {
     public static final String BATTERY_TYPE = "battery";
 
     /** Describes a metered device that no control log knows, such as one from a readings file. */
@@ -51,7 +53,30 @@ public record Participant(
                 "metered",
                 0,
                 List.of(),
-                List.of());
+                List.of(),
+                /* unit= */ null);
+    }
+
+    public Participant withUnit(@Nullable UnitSpan newUnit) {
+        return new Participant(
+                deviceId,
+                deviceIndex,
+                homeId,
+                feeder,
+                deviceType,
+                stratum,
+                treated,
+                commands,
+                excludedIntervals,
+                metering,
+                handoverSeconds,
+                intervalShares,
+                curtailedSpans,
+                newUnit);
+    }
+
+    public UnitSpan resolveUnit() {
+        return unit == null ? new UnitSpan(deviceIndex, deviceIndex) : unit;
     }
 
     public List<CurtailedSpan> resolveCurtailedSpans() {

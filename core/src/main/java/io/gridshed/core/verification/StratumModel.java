@@ -55,13 +55,16 @@ final class StratumModel {
     }
 
     /**
-     * Adds a control's share of the two errors of the stratum's shed: that of the controls' mean, and the treated devices'
+     * Returns a control's share of the two errors of the stratum's shed: that of the controls' mean, and the treated devices'
      * own deviation from it. Each interval has its own weights, because readings go missing and other events take devices.
      */
-    void addResiduals(Baseline baseline, long[] readings, Positions positions, StratumStatistics statistics) {
+    ControlError computeError(Baseline baseline, long[] readings, Positions positions) {
+        double leverageSum = 0;
+        int positionCount = 0;
         double controlErrorWh = 0;
         double treatedErrorWh = 0;
         for (int position = positions.windowStart(); position < positions.windowEnd(); position++) {
+            positionCount += hasVariance(position) ? 1 : 0;
             if (readings[position] == MISSING || !hasVariance(position)) {
                 continue;
             }
@@ -71,6 +74,7 @@ final class StratumModel {
             // A control is part of its own baseline, which shrinks its residual by this leverage.
             double leverage =
                     usesRatio[position] ? (double) baseline.profile()[position] / profileSum : 1 / controlCount;
+            leverageSum += leverage;
             if (leverage < 1) {
                 double residualWh =
                         ((double) readings[position] - baseline.computeEnergy(position)) / Math.sqrt(1 - leverage);
@@ -80,7 +84,7 @@ final class StratumModel {
                 treatedErrorWh += Math.sqrt(armRatio) * residualWh;
             }
         }
-        statistics.addWeightedControl(controlErrorWh, treatedErrorWh);
+        return new ControlError(controlErrorWh, treatedErrorWh, leverageSum / Math.max(1, positionCount), 1);
     }
 
     /** Uses the difference from the profile if the device and some controls have one, and otherwise their mean reading. */

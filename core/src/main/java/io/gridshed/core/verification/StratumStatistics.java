@@ -4,28 +4,28 @@ import io.gridshed.core.statistics.Variances;
 
 /** The sums behind the standard error of one stratum's shed. Not thread-safe. */
 public final class StratumStatistics {
+    private final ErrorMoments unitParts = new ErrorMoments();
+    private final ErrorMoments wholeUnits = new ErrorMoments();
     private long treatedCount;
     private long shedWh;
     private double roundingErrorWh;
     private long controlCount;
-    private double controlVariance;
-    private double controlThirdMoment;
-    private double treatedVariance;
+    private long comparedCount;
+    private double comparedShedWh;
     private double unweightedResidualSum;
     private double unweightedSquaredResidualSum;
 
-    void addTreated(Baseline.Difference shed) {
+    /** @param noMarginWh the part of {@code shed} that has fewer than two control devices */
+    void addTreated(Baseline.Difference shed, double noMarginWh) {
+        comparedCount += noMarginWh == 0 ? 1 : 0;
+        comparedShedWh += (double) shed.roundedWh() - noMarginWh;
         treatedCount++;
         shedWh += shed.roundedWh();
         roundingErrorWh += shed.roundedWh() - shed.unroundedWh();
     }
 
-    /** See {@link StratumModel#addResiduals}. */
-    void addWeightedControl(double controlErrorWh, double treatedErrorWh) {
+    void countControl() {
         controlCount++;
-        controlVariance += controlErrorWh * controlErrorWh;
-        controlThirdMoment += controlErrorWh * controlErrorWh * controlErrorWh;
-        treatedVariance += treatedErrorWh * treatedErrorWh;
     }
 
     /** Method version 1 takes all devices to have the same intervals. */
@@ -41,9 +41,10 @@ public final class StratumStatistics {
         shedWh += other.shedWh;
         roundingErrorWh += other.roundingErrorWh;
         controlCount += other.controlCount;
-        controlVariance += other.controlVariance;
-        controlThirdMoment += other.controlThirdMoment;
-        treatedVariance += other.treatedVariance;
+        comparedCount += other.comparedCount;
+        comparedShedWh += other.comparedShedWh;
+        unitParts.addMoments(other.unitParts);
+        wholeUnits.addMoments(other.wholeUnits);
         unweightedResidualSum += other.unweightedResidualSum;
         unweightedSquaredResidualSum += other.unweightedSquaredResidualSum;
     }
@@ -67,14 +68,28 @@ public final class StratumStatistics {
         return roundingErrorWh;
     }
 
-    /** Returns the part of the variance that comes from the draw of the controls. */
-    public double getControlVariance() {
-        return controlVariance;
+    /** Returns the errors of each control unit's devices in this stratum. */
+    public ErrorMoments getUnitParts() {
+        return unitParts;
     }
 
-    /** Returns the third moment of that error, in cubic watt-hours. */
-    public double getControlThirdMoment() {
-        return controlThirdMoment;
+    /** Returns the errors of the control units that have no device in another stratum. */
+    public ErrorMoments getWholeUnits() {
+        return wholeUnits;
+    }
+
+    /** Returns the shed that is compared with several controls, if those are all of one unit and so show no variance. */
+    public double computeSoleUnitShedWh() {
+        return hasSoleControlUnit() ? comparedShedWh : 0;
+    }
+
+    /** Returns the number of treated devices whose whole shed is in {@link #computeSoleUnitShedWh}. */
+    public long countSoleUnitDevices() {
+        return hasSoleControlUnit() ? comparedCount : 0;
+    }
+
+    private boolean hasSoleControlUnit() {
+        return controlCount > 1 && unitParts.getUnitCount() == 1;
     }
 
     /** Returns the sampling variance of the sum of the unrounded rows, in square watt-hours. */
@@ -83,7 +98,7 @@ public final class StratumStatistics {
             return 0;
         }
         if (!parameters.usesFirstMethodVersion()) {
-            return controlVariance + treatedVariance;
+            return unitParts.computeVariance();
         }
         double sampleVariance =
                 Variances.computeSampleVariance(controlCount, unweightedResidualSum, unweightedSquaredResidualSum);

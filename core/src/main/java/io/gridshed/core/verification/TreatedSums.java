@@ -15,7 +15,7 @@ public final class TreatedSums {
     private double squaredShedSum;
     private long noMarginDeviceCount;
     private double noMarginShedWh;
-    private double squaredNoMarginShedSum;
+
     private double sharedRowShedWh;
 
     public TreatedSums(VerificationParameters parameters) {
@@ -32,8 +32,9 @@ public final class TreatedSums {
     /**
      * @param shed the device's shed in the window
      * @param hasVariance tests whether the standard error covers a position
+     * @return the shed of the other positions
      */
-    void addDevice(
+    double addDevice(
             Baseline baseline,
             long[] readings,
             DeviceCredit credit,
@@ -69,10 +70,10 @@ public final class TreatedSums {
         credit.getLongRows().forEach(row -> addLongRow(baseline, readings, credit.getShare(row.start()), row));
         if (noMarginIntervalCount > 0) {
             noMarginDeviceCount++;
-            squaredNoMarginShedSum += deviceNoMarginWh * deviceNoMarginWh;
             noMarginShedWh +=
                     noMarginIntervalCount == shed.intervalCount() ? (double) shed.roundedWh() : deviceNoMarginWh;
         }
+        return deviceNoMarginWh;
     }
 
     /** Moves the shed of a row's positions outside the window to those inside, so that the window's intervals sum to the total. */
@@ -107,7 +108,6 @@ public final class TreatedSums {
         noMarginDeviceCount += other.noMarginDeviceCount;
         noMarginShedWh += other.noMarginShedWh;
         sharedRowShedWh += other.sharedRowShedWh;
-        squaredNoMarginShedSum += other.squaredNoMarginShedSum;
     }
 
     /** @param position counts intervals from the start of the ramp-in */
@@ -145,11 +145,6 @@ public final class TreatedSums {
 
     public long getNoMarginDeviceCount() {
         return noMarginDeviceCount;
-    }
-
-    /** Returns the sum over the devices of the square of their part of {@link #getNoMarginShedWh}. */
-    public double getSquaredNoMarginShedSum() {
-        return squaredNoMarginShedSum;
     }
 
     public double getNoMarginShedWh() {

@@ -2,7 +2,6 @@ package io.gridshed.core.verification;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,7 @@ public final class Verifier {
     public record VerifiedPage(
             VerificationParameters parameters,
             List<ResultRow> rows,
-            Map<StratumKey, StratumStatistics> statistics,
+            UnitStatistics statistics,
             TreatedSums treatedSums) {}
 
     /**

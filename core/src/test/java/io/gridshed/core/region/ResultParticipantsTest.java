@@ -380,7 +380,8 @@ class ResultParticipantsTest {
                 "metered",
                 0,
                 /* intervalShares= */ null,
-                /* curtailedSpans= */ null);
+                /* curtailedSpans= */ null,
+                /* unit= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,

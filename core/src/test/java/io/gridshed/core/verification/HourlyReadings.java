@@ -32,12 +32,15 @@ final class HourlyReadings {
     List<Integer> eventDaysAgo = List.of();
     List<Integer> holidaysAgo = List.of();
     int minimumControlCount = 1;
+    int firstOffset = -47 * 24;
     int lastOffset = 23;
     EventFacts eventFacts = EventFacts.NONE;
     boolean usesFirstMethodVersion;
 
     /** The stratum of the devices that are added next. */
     int stratum;
+
+    UnitSpan unit;
 
     HourlyReadings(String localStart, int hourCount) {
         start = LocalDateTime.parse(localStart).atZone(CHICAGO);
@@ -54,7 +57,7 @@ final class HourlyReadings {
 
     HourlyReadings addDevice(String type, boolean isTreated, Load load) {
         var builder = new DeviceReadings.Builder();
-        for (int offset = -47 * 24; offset <= lastOffset; offset++) {
+        for (int offset = firstOffset; offset <= lastOffset; offset++) {
             ZonedDateTime time = start.plusHours(offset);
             int daysAgo = (int) ChronoUnit.DAYS.between(time.toLocalDate(), start.toLocalDate());
             Integer wattHours = load.getWattHours(daysAgo, time.getHour());
@@ -66,7 +69,8 @@ final class HourlyReadings {
             }
         }
         int index = participants.size();
-        participants.add(Participant.createUnregistered("d" + index, index, type, stratum, isTreated));
+        participants.add(Participant.createUnregistered("d" + index, index, type, stratum, isTreated)
+                .withUnit(unit));
         readings.add(builder.buildReadings(index));
         return this;
     }
