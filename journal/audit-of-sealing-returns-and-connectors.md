@@ -25,7 +25,7 @@ Not tested: S3, the archive of old readings, the OpenADR adapter, rebound and fe
 
 | Finding | State |
 |---|---|
-| **Fixed groups defeat the ramp limit.** 3,000 thermostats of 2 kW, 70% of them behind a cloud with `group_size: 20`; 4 MW cancelled under 2.4 MW a minute. The ramp was 140 s, but all 1,465 cloud devices returned within 20 s. The report had 2.58 MW a minute. Without groups it had 1.92, in steps of 42% of the cloud's devices within 10 s | [Open](../docs/known-issues.md) |
+| **Fixed groups defeat the ramp limit.** 3,000 thermostats of 2 kW, 70% of them behind a cloud with `group_size: 20`; 4 MW cancelled under 2.4 MW a minute. The ramp was 140 s, but all 1,465 cloud devices returned within 20 s. The report had 2.58 MW a minute. Without groups it had 1.92, in steps of 42% of the cloud's devices within 10 s | [Fixed](controlled-return.md#fixed-groups) |
 | An event that ended 30 s after another's cancel ramp got a restore window of 7,200 s instead of 333 | Bounded in 8ceb311e, independently. Not run again |
 | Just after `region add`, a center node logged an `ArrayIndexOutOfBoundsException` in `SiteClient.getPreferredChannel`. A replaced node logs that its log "has failed" | Open; no effect on a client was seen |
 | After SIGKILL, with its devices offline, a sealed event's `unconfirmed_release_count` rose from 0 to 8 | Open |

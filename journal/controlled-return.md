@@ -24,6 +24,18 @@ An 8 MW event rebounded by 24 MW, and at the target size an immediate cancel is 
 
 There is no new exchange of messages, so there is no new Spin model.
 
+## Fixed groups
+
+A connector releases a group with its first member, and the minimum of 30 offsets lies in the first 3% of a window.
+**Invariant:** the members that an event selects together have equal offsets, and a device's offsets in an event never change.
+
+| Option | Verdict |
+|---|---|
+| The connector holds a group until one chosen member returns | It would curtail the others past their leases and logged periods |
+| Offsets from the registry's group | An update of the registry would change issued commands and the periods of sealed events |
+| One cohort per group | Each entry's cost would grow with the groups |
+| The event numbers each group at its selection, and stores the numbers as bit planes | Chosen. Multiples of the golden ratio spread the numbers more evenly than a hash |
+
 ## What failed
 
 - **Trusting the model for a release.** With the `field` fleet it predicted a peak of 76% of the limit, so the controller released everything in 9 minutes. The truth was 100%, and 127% on a feeder.

@@ -98,6 +98,9 @@ public interface DeviceRegistry {
 
     String getVendorGroup(int deviceIndex);
 
+    /** Returns the members among {@code devices} of each vendor's group, in an order that is the same on every node. */
+    List<RoaringBitmap> listVendorGroups(RoaringBitmap devices);
+
     ExpiryEnforcer getExpiryEnforcer(int deviceIndex);
 
     int getKeyGeneration(int deviceIndex);

@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
@@ -7,6 +8,7 @@ import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
@@ -147,6 +149,15 @@ public final class DeviceTableView implements DeviceRegistry {
     @Override
     public String getConnector(int deviceIndex) {
         return table.get().getName(DeviceField.CONNECTOR, deviceIndex);
+    }
+
+    @Override
+    public List<RoaringBitmap> listVendorGroups(RoaringBitmap devices) {
+        DeviceTable current = table.get();
+        return List.copyOf(Bitmaps.groupBitmap(
+                        current.filterLabelledDevices(DeviceField.VENDOR_GROUP, devices),
+                        deviceIndex -> current.getValue(DeviceField.VENDOR_GROUP, deviceIndex))
+                .values());
     }
 
     @Override

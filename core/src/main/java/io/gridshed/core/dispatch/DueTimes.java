@@ -24,15 +24,15 @@ record DueTimes(String eventId, long endMillis, long windowMillis, long leadMill
         return endMillis + windowMillis;
     }
 
-    long getDueMillis(int deviceIndex, long limitEndMillis) {
-        long restoreMillis = DeviceOffsets.getRestoreMillis(eventId, deviceIndex, endMillis, windowMillis);
+    long getDueMillis(DeviceOffsets offsets, int deviceIndex, long limitEndMillis) {
+        long restoreMillis = offsets.getRestoreMillis(eventId, deviceIndex, endMillis, windowMillis);
         if (limitEndMillis >= getHardEndMillis()) {
             return restoreMillis;
         }
         long spreadMillis = getSpreadMillis(limitEndMillis);
         return Math.min(
                 restoreMillis,
-                DeviceOffsets.getRestoreMillis(eventId, deviceIndex, limitEndMillis - spreadMillis, spreadMillis));
+                offsets.getRestoreMillis(eventId, deviceIndex, limitEndMillis - spreadMillis, spreadMillis));
     }
 
     /** Returns the share of the devices with {@code limitEndMillis} for which {@link #getDueMillis} is after {@code timeMillis}. */

@@ -6,6 +6,7 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.plan.ReturnModel;
 import io.gridshed.core.plan.proto.ResponseTrace;
 import io.gridshed.core.plan.proto.ReturnForecast;
+import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionState;
@@ -153,12 +154,11 @@ final class ReturnController {
                 .mapToLong(deviceIndex -> getDueMillis(dueTimes, deviceIndex))
                 .sorted()
                 .toArray();
+        long countPerRound = Math.ceilDiv(
+                getFinalCount() * settings.roundInterval().toMillis(),
+                Math.max(1, ReturnLimitShares.getMinWindowMillis(spec)));
         int maxCount = (int) Math.min(
-                sortedMillis.length,
-                Math.ceilDiv(
-                                getFinalCount() * settings.roundInterval().toMillis(),
-                                Math.max(1, ReturnLimitShares.getMinWindowMillis(spec)))
-                        - due.getCardinality());
+                sortedMillis.length, countPerRound - due.getCardinality() - countExcessReleases(countPerRound));
         double limitWatts = ReturnLimitShares.getReboundLimitWatts(spec);
         if (maxCount <= 0 || (Double.isFinite(limitWatts) && !measurement.hasShedWatts())) {
             return due;
@@ -169,6 +169,22 @@ final class ReturnController {
         return RoaringBitmap.or(
                 due,
                 Bitmaps.filterBitmap(releasable, deviceIndex -> getDueMillis(dueTimes, deviceIndex) <= maxDueMillis));
+    }
+
+    /** Returns by how many devices recent rounds exceeded {@code countPerRound}, as one does that releases a larger group. */
+    private long countExcessReleases(long countPerRound) {
+        long releasedCount = 0;
+        long excessCount = 0;
+        for (AssignmentChange change : event.changes().reversed()) {
+            if (change.timeMillis() < spec.getEndMillis()) {
+                break;
+            }
+            releasedCount += change.releasedDevices().getCardinality();
+            long roundCount = Math.round((double) (nowMillis - change.timeMillis())
+                    / settings.roundInterval().toMillis());
+            excessCount = Math.max(excessCount, releasedCount - countPerRound * Math.max(1, roundCount));
+        }
+        return excessCount;
     }
 
     /** The model predicts how the shed changes, and the measurement gives its level. */
@@ -246,7 +262,8 @@ final class ReturnController {
     }
 
     private long getDueMillis(DueTimes times, int deviceIndex) {
-        return times.getDueMillis(deviceIndex, state.getShadows().getLimitEndMillis(deviceIndex));
+        return times.getDueMillis(
+                event.periods().offsets(), deviceIndex, state.getShadows().getLimitEndMillis(deviceIndex));
     }
 
     /** Returns the number of devices that were assigned at the end, and at least 1. */

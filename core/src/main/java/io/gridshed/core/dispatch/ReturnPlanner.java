@@ -26,8 +26,9 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
         long holdMillis = ApplianceTimes.getPeriodMillis(settings);
         ReturnForecast.Builder forecast = plan.getReturnForecastBuilder()
                 .setPresentReturnWatts((long) (RETURN_MARGIN_RATIO * present.computeReturnWatts(holdMillis)))
-                .setFinalReturnWatts((long) (RETURN_MARGIN_RATIO * last.computeReturnWatts(holdMillis)));
-        var budget = new RampBudget(state.getEvents(), spec);
+                .setFinalReturnWatts((long) (RETURN_MARGIN_RATIO * last.computeReturnWatts(holdMillis)))
+                .setLargestGroupWatts(findLargestGroupWatts());
+        var budget = new RampBudget(state.getEvents(), spec, (double) forecast.getLargestGroupWatts());
         budget.addRamp(forecast);
         forecast.setRampWindowMillis(budget.computeWindowMillis((double) forecast.getFinalReturnWatts()));
 
@@ -46,6 +47,14 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
                 .setPeakReboundWatts((long) curve.getPeakReboundWatts())
                 .setReboundExcessWatts((long) Math.max(0, curve.getPeakReboundWatts() - limitWatts))
                 .addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, curve.getPeakReboundWatts()));
+    }
+
+    private long findLargestGroupWatts() {
+        return state.getRegistry().listVendorGroups(strata.getCandidates()).stream()
+                .mapToLong(members -> members.stream()
+                        .mapToLong(state.getRegistry()::getRatedWatts)
+                        .sum())
+                .reduce(0, Math::max);
     }
 
     private ReturnModel.Curve simulateReturn(ReturnModel last, WindowPeaks peaks, double limitWatts) {

@@ -14,7 +14,8 @@ import java.util.List;
  *
  * @param endRevisions the first revision, and each one that changed the end or the restore window
  */
-record RotationSchedule(List<EventRevision> endRevisions, long orderKey, DispatchSettings settings) {
+record RotationSchedule(
+        List<EventRevision> endRevisions, DeviceOffsets offsets, long orderKey, DispatchSettings settings) {
     /** The rotation time of a device that the event's end restores within its limit. */
     static final long NO_ROTATION = Long.MAX_VALUE;
 
@@ -44,7 +45,7 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
             }
             previous = spec;
         }
-        return new RotationSchedule(endRevisions, orderKey, settings);
+        return new RotationSchedule(endRevisions, event.periods().offsets(), orderKey, settings);
     }
 
     /**
@@ -67,14 +68,14 @@ record RotationSchedule(List<EventRevision> endRevisions, long orderKey, Dispatc
             int deviceIndex, long limitEndMillis, long limitMillis, long remainingMillis, double windowFraction) {
         long roundMillis = settings.roundInterval().toMillis();
         double windowMillis = computeWindowMillis(limitMillis, remainingMillis, windowFraction, settings);
-        long hash = HashCommon.murmurHash3(orderKey + deviceIndex);
+        long hash = HashCommon.murmurHash3(orderKey + offsets.getUnitKey(deviceIndex));
         long rotationMillis = NO_ROTATION;
         for (EventRevision revision : endRevisions) {
             if (rotationMillis <= revision.timeMillis()) {
                 break;
             }
             EventSpec spec = revision.spec();
-            long restoreMillis = DeviceOffsets.getRestoreMillis(
+            long restoreMillis = offsets.getRestoreMillis(
                     spec.getEventId(), deviceIndex, spec.getEndMillis(), ReturnLimitShares.getMinWindowMillis(spec));
             if (restoreMillis <= limitEndMillis) {
                 rotationMillis = NO_ROTATION;

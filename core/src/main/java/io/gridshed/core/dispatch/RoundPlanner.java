@@ -8,6 +8,7 @@ import io.gridshed.core.forecast.proto.CapacityForecast;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.observation.proto.EventAggregate;
+import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.EventRevision;
@@ -230,14 +231,15 @@ public final class RoundPlanner {
                             nowMillis)
                     .addPlan(event, inputs, round);
         }
+        ReturnForecast forecast = round.getControllerState().getReturnForecast();
         // The stagger never falls, because each change commands every assigned device again.
         round.getControllerStateBuilder()
                 .setHasOwnAction(spec.getPrecoolMillis() > 0
                         || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions())))
                 .setLeaseStaggerMillis(Math.max(
                         event.controllerState().getLeaseStaggerMillis(),
-                        new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis((double)
-                                round.getControllerState().getReturnForecast().getPresentReturnWatts())));
+                        new RampBudget(state.getEvents(), spec, (double) forecast.getLargestGroupWatts())
+                                .computeLeaseStaggerMillis((double) forecast.getPresentReturnWatts())));
         int unshownCount = added.getCardinality()
                 + released.getCardinality()
                 + inputs.samples().stream()

@@ -108,11 +108,13 @@ public final class CommandTimes {
 
     /** Returns when the event's end or cancel ended the curtailment of a device that was not released before. */
     public long getRestoreMillis(int deviceIndex) {
-        return followRestores(restore -> DeviceOffsets.getRestoreMillis(
-                event.getEventId(),
-                deviceIndex,
-                restore.startMillis + restore.delayMillis,
-                restore.windowMillis - restore.delayMillis));
+        return followRestores(restore -> event.periods()
+                .offsets()
+                .getRestoreMillis(
+                        event.getEventId(),
+                        deviceIndex,
+                        restore.startMillis + restore.delayMillis,
+                        restore.windowMillis - restore.delayMillis));
     }
 
     /** Returns when a device that {@code release} names returned. In a restore window or a ramp, that is earlier. */

@@ -129,7 +129,7 @@ final class Eligibility {
         if (!isAssigned(shadow)) {
             return 0;
         }
-        long endMillis = Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), getLimitEndMillis(shadow));
+        long endMillis = Math.min(ShadowView.getRestoreMillis(data, shadow, deviceIndex), getLimitEndMillis(shadow));
         if (shadow.getKindValue() == ShadowKind.SHADOW_KIND_CURTAILMENT_VALUE) {
             return endMillis;
         }
@@ -138,8 +138,13 @@ final class Eligibility {
                 data.events.findEvent(shadow.getEventId()).orElseThrow().event().getSpec();
         return Math.min(
                 endMillis,
-                DeviceOffsets.getRestoreMillis(
-                        holder.getEventId(), deviceIndex, holder.getEndMillis(), holder.getRestoreWindowMillis()));
+                data.events
+                        .getOffsets(shadow.getEventId())
+                        .getRestoreMillis(
+                                holder.getEventId(),
+                                deviceIndex,
+                                holder.getEndMillis(),
+                                holder.getRestoreWindowMillis()));
     }
 
     /** Returns when a device with {@code shadow} reaches its duration limit. */

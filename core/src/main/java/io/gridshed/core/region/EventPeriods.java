@@ -13,6 +13,7 @@ import io.gridshed.core.region.proto.StoredPeriods;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -30,9 +31,24 @@ public record EventPeriods(
         List<PeriodCohort> superseded,
         List<PeriodCohort> closed,
         RoaringBitmap devices,
-        RoaringBitmap interruptedDevices) {
-    public static final EventPeriods NONE =
-            new EventPeriods(List.of(), List.of(), List.of(), new RoaringBitmap(), new RoaringBitmap());
+        RoaringBitmap interruptedDevices,
+        DeviceOffsets offsets) {
+    public static final EventPeriods NONE = new EventPeriods(
+            List.of(), List.of(), List.of(), new RoaringBitmap(), new RoaringBitmap(), DeviceOffsets.UNGROUPED);
+
+    /** Returns these periods with {@code newOffsets}, which must keep the offsets of their devices. */
+    EventPeriods withOffsets(DeviceOffsets newOffsets) {
+        UnaryOperator<List<PeriodCohort>> replaceOffsets = cohorts -> cohorts.stream()
+                .map(cohort -> new PeriodCohort(cohort.period(), cohort.devices(), newOffsets))
+                .toList();
+        return new EventPeriods(
+                replaceOffsets.apply(current),
+                replaceOffsets.apply(superseded),
+                replaceOffsets.apply(closed),
+                devices,
+                interruptedDevices,
+                newOffsets);
+    }
 
     public Iterable<PeriodCohort> getCohorts() {
         return Iterables.concat(closed, superseded, current);
@@ -93,19 +109,23 @@ public record EventPeriods(
                 .addAllSuperseded(encodeCohorts(superseded))
                 .addAllClosed(encodeCohorts(closed))
                 .setInterruptedDevices(Bitmaps.encodeBitmap(interruptedDevices))
+                .setGroupCount(offsets.groupCount())
+                .addAllGroupPlanes(Lists.transform(offsets.groupPlanes(), Bitmaps::encodeBitmap))
                 .build();
     }
 
     static EventPeriods decodePeriods(StoredPeriods stored) {
-        List<PeriodCohort> current = decodeCohorts(stored.getCurrentList());
-        List<PeriodCohort> superseded = decodeCohorts(stored.getSupersededList());
-        List<PeriodCohort> closed = decodeCohorts(stored.getClosedList());
+        var offsets = new DeviceOffsets(stored.getGroupCount(), Bitmaps.decodeBitmaps(stored.getGroupPlanesList()));
+        List<PeriodCohort> current = decodeCohorts(stored.getCurrentList(), offsets);
+        List<PeriodCohort> superseded = decodeCohorts(stored.getSupersededList(), offsets);
+        List<PeriodCohort> closed = decodeCohorts(stored.getClosedList(), offsets);
         return new EventPeriods(
                 current,
                 superseded,
                 closed,
                 uniteDevices(Iterables.concat(closed, superseded, current)),
-                Bitmaps.decodeBitmap(stored.getInterruptedDevices()));
+                Bitmaps.decodeBitmap(stored.getInterruptedDevices()),
+                offsets);
     }
 
     private static List<StoredCohort> encodeCohorts(List<PeriodCohort> cohorts) {
@@ -117,9 +137,9 @@ public record EventPeriods(
                         .build());
     }
 
-    private static List<PeriodCohort> decodeCohorts(List<StoredCohort> stored) {
+    private static List<PeriodCohort> decodeCohorts(List<StoredCohort> stored, DeviceOffsets offsets) {
         return stored.stream()
-                .map(cohort -> new PeriodCohort(cohort.getPeriod(), Bitmaps.decodeBitmap(cohort.getDevices())))
+                .map(cohort -> new PeriodCohort(cohort.getPeriod(), Bitmaps.decodeBitmap(cohort.getDevices()), offsets))
                 .collect(toImmutableList());
     }
 }

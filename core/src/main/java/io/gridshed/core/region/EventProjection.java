@@ -1,5 +1,7 @@
 package io.gridshed.core.region;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
@@ -14,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Splits a finished event by pages of devices, so that a device's history costs the same in a regional event as in a feeder's.
  *
- * <p>The event's bitmaps are numbered: the selected devices, each change's added and released ones, and each period's. A page has
+ * <p>The event's bitmaps are numbered: the selected devices, the group planes, each change's added and released ones, and each period's. A page has
  * the <i>membership</i> {@code bitmapIndex * PAGE_SIZE + offset} for each of its devices in each bitmap. The <i>summary</i> is the
  * event without rounds, design and measurements, and with only the first device of each bitmap, so that none becomes empty.
  */
@@ -57,6 +59,7 @@ final class EventProjection {
 
     private static List<RoaringBitmap> listBitmaps(RegionEvent event) {
         List<RoaringBitmap> bitmaps = new ArrayList<>(List.of(event.selectedDevices()));
+        bitmaps.addAll(event.periods().offsets().groupPlanes());
         for (AssignmentChange change : listNonEmptyChanges(event)) {
             bitmaps.add(change.addedDevices());
             bitmaps.add(change.releasedDevices());
@@ -68,6 +71,10 @@ final class EventProjection {
     private static RegionEvent replaceBitmaps(RegionEvent event, List<RoaringBitmap> replacements) {
         Iterator<RoaringBitmap> bitmaps = replacements.iterator();
         RoaringBitmap selected = bitmaps.next();
+        var offsets = new DeviceOffsets(
+                event.periods().offsets().groupCount(),
+                ImmutableList.copyOf(Iterators.limit(
+                        bitmaps, event.periods().offsets().groupPlanes().size())));
         List<AssignmentChange> changes = new ArrayList<>();
         for (AssignmentChange change : listNonEmptyChanges(event)) {
             changes.add(new AssignmentChange(
@@ -80,7 +87,9 @@ final class EventProjection {
                     bitmaps.next()));
         }
         List<PeriodCohort> cohorts = new ArrayList<>();
-        event.periods().closed().forEach(cohort -> cohorts.add(new PeriodCohort(cohort.period(), bitmaps.next())));
+        event.periods()
+                .closed()
+                .forEach(cohort -> cohorts.add(new PeriodCohort(cohort.period(), bitmaps.next(), offsets)));
         ControllerState controllerState = event.controllerState();
         return new RegionEvent(
                 event.revisions(),
@@ -95,7 +104,12 @@ final class EventProjection {
                 new RoaringBitmap(),
                 selected,
                 new EventPeriods(
-                        List.of(), List.of(), cohorts, EventPeriods.uniteDevices(cohorts), new RoaringBitmap()));
+                        List.of(),
+                        List.of(),
+                        cohorts,
+                        EventPeriods.uniteDevices(cohorts),
+                        new RoaringBitmap(),
+                        offsets));
     }
 
     private static List<AssignmentChange> listNonEmptyChanges(RegionEvent event) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -36,6 +37,10 @@ final class EventStore {
     private final Map<Release, RoaringBitmap> stagedReleases = new LinkedHashMap<>();
     private final Map<String, NumberedEvent> restoredEvents = new LinkedHashMap<>();
     private final SealedEvents sealed;
+
+    /** Of the unsealed events that have groups. An entry publishes these before the shadows that are read with them. */
+    private final Map<String, DeviceOffsets> offsetsByEventId = new ConcurrentHashMap<>();
+
     private volatile EventHistory history;
     private volatile ImmutableList<RegionEvent> eventList = ImmutableList.of();
     private volatile ImmutableList<TrackedEvent> unfinishedEvents = ImmutableList.of();
@@ -55,6 +60,16 @@ final class EventStore {
         return event != null
                 ? Optional.of(event.tracked())
                 : sealed.findKey(eventId).map(sealed::loadTrackedEvent);
+    }
+
+    DeviceOffsets getOffsets(String eventId) {
+        return offsetsByEventId.getOrDefault(eventId, DeviceOffsets.UNGROUPED);
+    }
+
+    void publishOffsets(RegionEvent event) {
+        if (event.periods().offsets().groupCount() > 0) {
+            offsetsByEventId.put(event.getEventId(), event.periods().offsets());
+        }
     }
 
     EventHistory getHistory() {
@@ -130,6 +145,7 @@ final class EventStore {
             if (event != null && event.tracked().event().isSealable()) {
                 sealed.addEvent(event.tracked(), event.number(), entry.getReadingIntervalSeconds());
                 unsealed.remove(eventId);
+                offsetsByEventId.remove(eventId);
                 moved.add(event.tracked().event());
             }
         }
@@ -204,6 +220,7 @@ final class EventStore {
     /** Call {@link #finishRestore} after the last part. The events of a converted snapshot have no numbers, and none is sealed. */
     void restoreEvent(StoredEvent stored) {
         TrackedEvent tracked = EventCodec.decodeEvent(stored);
+        publishOffsets(tracked.event());
         restoredEvents.put(
                 tracked.event().getEventId(),
                 new NumberedEvent(Math.max(stored.getEventNumber(), restoredEvents.size() + 1L), tracked));

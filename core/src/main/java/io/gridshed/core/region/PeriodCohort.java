@@ -7,7 +7,15 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Devices that share one curtailment period. Their ends differ by their {@link DeviceOffsets}. Immutable, bitmap included. */
-public record PeriodCohort(CurtailmentPeriod period, RoaringBitmap devices) {
+public record PeriodCohort(CurtailmentPeriod period, RoaringBitmap devices, DeviceOffsets offsets) {
+    public PeriodCohort withDevices(RoaringBitmap otherDevices) {
+        return new PeriodCohort(period, otherDevices, offsets);
+    }
+
+    PeriodCohort withPeriod(CurtailmentPeriod.Builder otherPeriod) {
+        return new PeriodCohort(otherPeriod.build(), devices, offsets);
+    }
+
     public long getStartMillis() {
         return period.getStartMillis();
     }
@@ -16,14 +24,14 @@ public record PeriodCohort(CurtailmentPeriod period, RoaringBitmap devices) {
     public long getEndMillis(int deviceIndex) {
         String eventId = period.getEventId();
         long endMillis = Math.min(
-                DeviceOffsets.getLeaseEndMillis(
+                offsets.getLeaseEndMillis(
                         eventId, deviceIndex, period.getLeaseStartMillis(), period.getLeaseStaggerMillis()),
-                DeviceOffsets.getRestoreMillis(
+                offsets.getRestoreMillis(
                         eventId, deviceIndex, period.getRestoreStartMillis(), period.getRestoreWindowMillis()));
         if (isRamp()) {
             endMillis = Math.min(
                     endMillis,
-                    DeviceOffsets.getRestoreMillis(
+                    offsets.getRestoreMillis(
                             eventId, deviceIndex, period.getRampStartMillis(), period.getRampWindowMillis()));
         }
         return Math.min(endMillis, period.getMaxEndMillis());

@@ -60,7 +60,8 @@ final class PeriodEditor {
                         .setMaxEndMillis(Precooling.getMaxEndMillis(curtailment))
                         .setIsPrecooling(curtailment.getPrecoolStartMillis() != 0)
                         .build(),
-                commanded));
+                commanded,
+                original.offsets()));
         changedDevices.or(commanded);
         if (!devices.contains(commanded)) {
             devices = RoaringBitmap.or(devices, commanded);
@@ -135,7 +136,12 @@ final class PeriodEditor {
             devices = EventPeriods.uniteDevices(Iterables.concat(closed, superseded, current));
         }
         return new EventPeriods(
-                mergeCohorts(current), mergeCohorts(superseded), ImmutableList.copyOf(closed), devices, interrupted);
+                mergeCohorts(current),
+                mergeCohorts(superseded),
+                ImmutableList.copyOf(closed),
+                devices,
+                interrupted,
+                original.offsets());
     }
 
     /** This and the next two describe what {@link #buildPeriods} has changed. */
@@ -159,13 +165,10 @@ final class PeriodEditor {
 
     private PeriodCohort clampCohort(PeriodCohort cohort, long maxEndMillis) {
         CurtailmentPeriod period = cohort.period();
-        return new PeriodCohort(
-                period.toBuilder()
-                        .setStartMillis(Math.min(timeMillis, period.getStartMillis()))
-                        .setLeaseStartMillis(Math.min(timeMillis, period.getLeaseStartMillis()))
-                        .setMaxEndMillis(Math.min(maxEndMillis, period.getMaxEndMillis()))
-                        .build(),
-                cohort.devices());
+        return cohort.withPeriod(period.toBuilder()
+                .setStartMillis(Math.min(timeMillis, period.getStartMillis()))
+                .setLeaseStartMillis(Math.min(timeMillis, period.getLeaseStartMillis()))
+                .setMaxEndMillis(Math.min(maxEndMillis, period.getMaxEndMillis())));
     }
 
     /** Removes {@code members} from those of {@code cohorts} that pass {@code filter}, and returns the removed parts. */
@@ -175,8 +178,8 @@ final class PeriodEditor {
         for (ListIterator<PeriodCohort> iterator = cohorts.listIterator(); iterator.hasNext(); ) {
             PeriodCohort cohort = iterator.next();
             if (filter.test(cohort.period()) && RoaringBitmap.intersects(cohort.devices(), members)) {
-                removed.add(new PeriodCohort(cohort.period(), RoaringBitmap.and(cohort.devices(), members)));
-                iterator.set(new PeriodCohort(cohort.period(), RoaringBitmap.andNot(cohort.devices(), members)));
+                removed.add(cohort.withDevices(RoaringBitmap.and(cohort.devices(), members)));
+                iterator.set(cohort.withDevices(RoaringBitmap.andNot(cohort.devices(), members)));
             }
         }
         cohorts.removeIf(cohort -> cohort.devices().isEmpty());
@@ -187,8 +190,7 @@ final class PeriodEditor {
             List<PeriodCohort> destination,
             List<PeriodCohort> cohorts,
             UnaryOperator<CurtailmentPeriod.Builder> change) {
-        cohorts.forEach(cohort -> destination.add(
-                new PeriodCohort(change.apply(cohort.period().toBuilder()).build(), cohort.devices())));
+        cohorts.forEach(cohort -> destination.add(cohort.withPeriod(change.apply(cohort.period().toBuilder()))));
     }
 
     private static List<PeriodCohort> mergeCohorts(List<PeriodCohort> cohorts) {
@@ -196,8 +198,7 @@ final class PeriodEditor {
         cohorts.forEach(cohort -> merged.merge(
                 cohort.period(),
                 cohort,
-                (first, second) ->
-                        new PeriodCohort(first.period(), RoaringBitmap.or(first.devices(), second.devices()))));
+                (first, second) -> first.withDevices(RoaringBitmap.or(first.devices(), second.devices()))));
         return ImmutableList.copyOf(merged.values());
     }
 }

@@ -11,8 +11,9 @@ import java.util.stream.LongStream;
  * return then, and at most the event's own limit. It is a function of committed state.
  *
  * @param events those of the region, with or without that of {@code spec}
+ * @param stepWatts the largest load of the event that returns at once
  */
-public record RampBudget(List<RegionEvent> events, EventSpec spec) {
+public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWatts) {
     private static final long MINUTE_MILLIS = 60_000;
     private static final long STEP_MILLIS = 5000;
 
@@ -33,19 +34,34 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
 
     private static final double OWN_LIMIT_FRACTION = 0.8;
 
-    /** A load that returns evenly over {@code windowMillis}. */
-    record Ramp(long startMillis, long windowMillis, double watts) {
+    /** Takes {@code stepWatts} from the event's committed forecast. */
+    public RampBudget(List<RegionEvent> events, EventSpec spec) {
+        this(
+                events,
+                spec,
+                events.stream()
+                        .filter(event -> event.getEventId().equals(spec.getEventId()))
+                        .mapToDouble(RampBudget::getStepWatts)
+                        .sum());
+    }
+
+    /** A load that returns evenly over {@code windowMillis}, in steps of up to {@code stepWatts}. */
+    record Ramp(long startMillis, long windowMillis, double watts, double stepWatts) {
         long getEndMillis() {
             return startMillis + windowMillis;
         }
 
         double getPeakWatts() {
-            return watts * SPAN_MILLIS / Math.max(SPAN_MILLIS, windowMillis);
+            return addStep(watts * SPAN_MILLIS / Math.max(SPAN_MILLIS, windowMillis));
         }
 
         /** Returns what returns in the span that starts at {@code fromMillis}. */
         double getSpanWatts(long fromMillis) {
-            return watts * (getReturnedFraction(fromMillis + SPAN_MILLIS) - getReturnedFraction(fromMillis));
+            return addStep(watts * (getReturnedFraction(fromMillis + SPAN_MILLIS) - getReturnedFraction(fromMillis)));
+        }
+
+        private double addStep(double evenWatts) {
+            return evenWatts == 0 ? 0 : Math.min(watts, evenWatts + stepWatts);
         }
 
         private double getReturnedFraction(long timeMillis) {
@@ -58,7 +74,8 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
         long windowMillis = Math.max(
                 ReturnLimitShares.getMinWindowMillis(spec),
                 computeWindowMillis(watts, RESERVED_FRACTION * getShareWatts()));
-        double freeWatts = getShareWatts() - sumOtherPeakWatts(new Ramp(spec.getEndMillis(), windowMillis, watts));
+        double freeWatts =
+                getShareWatts() - sumOtherPeakWatts(new Ramp(spec.getEndMillis(), windowMillis, watts, stepWatts));
         return computeWindowMillis(
                 watts,
                 Math.min(
@@ -66,10 +83,11 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                         OWN_LIMIT_FRACTION * getOwnLimitWatts()));
     }
 
-    private static long computeWindowMillis(double watts, double limitWatts) {
+    private long computeWindowMillis(double watts, double limitWatts) {
         return watts <= Math.max(0, limitWatts)
                 ? 0
-                : (long) Math.min((double) MAX_WINDOW_MILLIS, SPAN_MILLIS * watts / Math.max(1, limitWatts));
+                : (long)
+                        Math.min((double) MAX_WINDOW_MILLIS, SPAN_MILLIS * watts / Math.max(1, limitWatts - stepWatts));
     }
 
     /** Sets the ramp and its excesses in {@code forecast}, which has the event's loads. */
@@ -78,9 +96,12 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                 .filter(event -> !isOther(event) && event.getCancelMillis() != 0)
                 .map(RampBudget::getCancelRamp)
                 .findAny()
-                .orElseGet(() -> getEndRamp(spec, (double) forecast.getFinalReturnWatts()));
+                .orElseGet(() -> getEndRamp(spec, (double) forecast.getFinalReturnWatts(), stepWatts));
         double leaseWatts = new Ramp(
-                        0, ControlTiming.MAX_LEASE_STAGGER.toMillis(), (double) forecast.getPresentReturnWatts())
+                        0,
+                        ControlTiming.MAX_LEASE_STAGGER.toMillis(),
+                        (double) forecast.getPresentReturnWatts(),
+                        stepWatts)
                 .getPeakWatts();
         double freeWatts = Math.max(0, getShareWatts() - findOtherPeakWatts(ramp));
         forecast.setRampWattsPerMinute((long) ramp.getPeakWatts())
@@ -117,9 +138,9 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
         if (!cancel.getIsCancelRampLimited() || watts == 0) {
             return scheduled.build();
         }
-        var requested = new Ramp(nowMillis, cancel.getCancelRampMillis(), (double) watts);
-        List<Ramp> others = listOtherRamps(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0));
-        double[] freeWatts = streamSpanStarts(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0))
+        var requested = new Ramp(nowMillis, cancel.getCancelRampMillis(), (double) watts, stepWatts);
+        List<Ramp> others = listOtherRamps(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0, 0));
+        double[] freeWatts = streamSpanStarts(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0, 0))
                 .mapToDouble(fromMillis -> getShareWatts() - sumSpanWatts(others, fromMillis))
                 .map(free -> Math.min(free, getOwnLimitWatts()))
                 .toArray();
@@ -144,13 +165,14 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                 Math.max(requested.windowMillis(), 2 * staggerMillis > MAX_CANCEL_MILLIS ? staggerMillis : 0);
         for (long totalMillis = minWindowMillis; totalMillis < MAX_CANCEL_MILLIS; totalMillis += STEP_MILLIS) {
             for (long delayMillis = 0; delayMillis <= totalMillis - minWindowMillis; delayMillis += STEP_MILLIS) {
-                var ramp = new Ramp(nowMillis + delayMillis, totalMillis - delayMillis, requested.watts());
+                var ramp = new Ramp(
+                        nowMillis + delayMillis, totalMillis - delayMillis, requested.watts(), requested.stepWatts());
                 if (isPermitted(ramp, freeWatts, nowMillis)) {
                     return ramp;
                 }
             }
         }
-        return new Ramp(nowMillis, MAX_CANCEL_MILLIS, requested.watts());
+        return new Ramp(nowMillis, MAX_CANCEL_MILLIS, requested.watts(), requested.stepWatts());
     }
 
     /** @param freeWatts by span, from the one that starts a minute before {@code nowMillis} */
@@ -210,8 +232,12 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                 .filter(event -> isOther(event) && !event.wasFinishedBy(ramp.startMillis() - SPAN_MILLIS))
                 .map(event -> event.getCancelMillis() != 0
                         ? getCancelRamp(event)
-                        : getEndRamp(event.getSpec(), (double)
-                                event.controllerState().getReturnForecast().getFinalReturnWatts()))
+                        : getEndRamp(
+                                event.getSpec(),
+                                (double) event.controllerState()
+                                        .getReturnForecast()
+                                        .getFinalReturnWatts(),
+                                getStepWatts(event)))
                 .filter(other -> other.startMillis() < ramp.getEndMillis() + SPAN_MILLIS
                         && ramp.startMillis() < other.getEndMillis() + SPAN_MILLIS)
                 .toList();
@@ -219,18 +245,26 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
 
     private static Ramp getCancelRamp(RegionEvent event) {
         long startMillis = event.getCancelMillis() + event.getSpec().getCancelDelayMillis();
-        return new Ramp(startMillis, Math.max(0, event.getHardEndMillis() - startMillis), (double)
-                event.getSpec().getCancelReturnWatts());
+        return new Ramp(
+                startMillis,
+                Math.max(0, event.getHardEndMillis() - startMillis),
+                (double) event.getSpec().getCancelReturnWatts(),
+                getStepWatts(event));
     }
 
     /** A controlled return may reach its highest rate at any time of the restore window. */
-    private static Ramp getEndRamp(EventSpec spec, double watts) {
+    private static Ramp getEndRamp(EventSpec spec, double watts, double stepWatts) {
         return new Ramp(
                 spec.getEndMillis(),
                 spec.getRestoreWindowMillis(),
                 watts
                         * Math.max(SPAN_MILLIS, spec.getRestoreWindowMillis())
-                        / Math.max(SPAN_MILLIS, ReturnLimitShares.getMinWindowMillis(spec)));
+                        / Math.max(SPAN_MILLIS, ReturnLimitShares.getMinWindowMillis(spec)),
+                stepWatts);
+    }
+
+    private static double getStepWatts(RegionEvent event) {
+        return (double) event.controllerState().getReturnForecast().getLargestGroupWatts();
     }
 
     private static long getPresentWatts(RegionEvent event) {

@@ -208,10 +208,15 @@ public record RegionEvent(
                 : Math.max(revision.timeMillis(), changes.get(changeCount - 1).timeMillis());
         EventSpec spec = revision.spec();
         return Math.min(
-                DeviceOffsets.getLeaseEndMillis(
-                        spec.getEventId(), deviceIndex, leaseStartMillis, controllerState.getLeaseStaggerMillis()),
-                DeviceOffsets.getRestoreMillis(
-                        spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis()));
+                periods.offsets()
+                        .getLeaseEndMillis(
+                                spec.getEventId(),
+                                deviceIndex,
+                                leaseStartMillis,
+                                controllerState.getLeaseStaggerMillis()),
+                periods.offsets()
+                        .getRestoreMillis(
+                                spec.getEventId(), deviceIndex, spec.getEndMillis(), spec.getRestoreWindowMillis()));
     }
 
     /** Returns how long before the start the selected devices were to begin, as of {@code logIndex}. */

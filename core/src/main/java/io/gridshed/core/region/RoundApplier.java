@@ -17,6 +17,7 @@ import io.gridshed.core.selection.RoundExpander;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -77,6 +78,7 @@ final class RoundApplier {
         Map<Long, RoaringBitmap> cohorts = groupByLimitEnd(tracked, added, eligibility);
 
         Map<Long, RoaringBitmap> startByCohorts = groupByStartBy(event.getSpec(), added);
+        TrackedEvent numbered = numberGroups(tracked, added);
         data.events.commandRelease(event, released, context);
         if (eligibility.hasOtherEvents()) {
             displaceDevices(added);
@@ -85,7 +87,7 @@ final class RoundApplier {
                 event.getSpec(),
                 RoaringBitmap.and(devices, members),
                 createCurtailment(tracked, limitEndMillis, startByMillis))));
-        TrackedEvent changed = recordRound(tracked, added, released)
+        TrackedEvent changed = recordRound(numbered, added, released)
                 .withLimitCohorts(Maps.filterKeys(cohorts, limitEndMillis -> limitEndMillis != NO_LIMIT));
         data.events.putEvent(
                 raisesLead(event) || changesLeaseStagger(event)
@@ -99,6 +101,18 @@ final class RoundApplier {
                 .setAddedCount(added.getCardinality())
                 .setReleasedCount(released.getCardinality())
                 .build();
+    }
+
+    private TrackedEvent numberGroups(TrackedEvent tracked, RoaringBitmap added) {
+        List<RoaringBitmap> groups = data.registry.listVendorGroups(added);
+        if (groups.isEmpty()) {
+            return tracked;
+        }
+        EventPeriods periods = tracked.event().periods();
+        TrackedEvent numbered = tracked.withPeriods(periods.withOffsets(
+                periods.offsets().withGroups(groups, tracked.event().selectedDevices())));
+        data.events.publishOffsets(numbered.event());
+        return numbered;
     }
 
     private boolean raisesLead(RegionEvent event) {

@@ -27,6 +27,7 @@ public final class ShadowCursor implements DesiredStateView {
     private ActionSettings actionSettings = ActionSettings.getDefaultInstance();
     private Shadow shadow = Shadow.getDefaultInstance();
     private final ShadowLookup<RegionData> nextShadowLookup = this::findNextShadow;
+    private DeviceOffsets offsets = DeviceOffsets.UNGROUPED;
     private long appliedIndex;
     private int deviceIndex;
     private int deviceType;
@@ -69,6 +70,7 @@ public final class ShadowCursor implements DesiredStateView {
             shadow = lookup.getShadow(source, deviceIndex);
             deviceType = devices.getValue(DeviceField.DEVICE_TYPE, deviceIndex);
             packedComfortLimit = devices.getValue(DeviceField.COMFORT_LIMIT, deviceIndex);
+            offsets = data.get().events.getOffsets(shadow.getEventId());
         } while (lookup.getShadow(source, deviceIndex) != shadow);
         return this;
     }
@@ -116,7 +118,7 @@ public final class ShadowCursor implements DesiredStateView {
 
     @Override
     public long getReleaseAtMillis() {
-        return isRamp() ? ShadowView.getRestoreMillis(shadow, deviceIndex) : 0;
+        return isRamp() ? getRestoreMillis() : 0;
     }
 
     @Override
@@ -147,11 +149,14 @@ public final class ShadowCursor implements DesiredStateView {
         if (!isCurtailment()) {
             return 0;
         }
-        long leaseEndMillis = DeviceOffsets.getLeaseEndMillis(
+        long leaseEndMillis = offsets.getLeaseEndMillis(
                 shadow.getEventId(), deviceIndex, shadow.getLeaseStartMillis(), shadow.getLeaseStaggerMillis());
-        return Math.min(
-                leaseEndMillis,
-                Math.min(ShadowView.getRestoreMillis(shadow, deviceIndex), Precooling.getMaxEndMillis(shadow)));
+        return Math.min(leaseEndMillis, Math.min(getRestoreMillis(), Precooling.getMaxEndMillis(shadow)));
+    }
+
+    private long getRestoreMillis() {
+        return offsets.getRestoreMillis(
+                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
     }
 
     private boolean isRamp() {

@@ -52,7 +52,7 @@ final class ShadowView implements ShadowTable {
     @Override
     public long getCurtailmentEndMillis(int deviceIndex) {
         Shadow shadow = getShadow(deviceIndex);
-        return Math.min(getRestoreMillis(shadow, deviceIndex), shadow.getLimitEndMillis());
+        return Math.min(getRestoreMillis(data.get(), shadow, deviceIndex), shadow.getLimitEndMillis());
     }
 
     @Override
@@ -88,8 +88,13 @@ final class ShadowView implements ShadowTable {
         return data.get().shadows.getShadow(deviceIndex);
     }
 
-    static long getRestoreMillis(Shadow shadow, int deviceIndex) {
-        return DeviceOffsets.getRestoreMillis(
-                shadow.getEventId(), deviceIndex, shadow.getRestoreStartMillis(), shadow.getRestoreWindowMillis());
+    static long getRestoreMillis(RegionData data, Shadow shadow, int deviceIndex) {
+        return data.events
+                .getOffsets(shadow.getEventId())
+                .getRestoreMillis(
+                        shadow.getEventId(),
+                        deviceIndex,
+                        shadow.getRestoreStartMillis(),
+                        shadow.getRestoreWindowMillis());
     }
 }

@@ -51,8 +51,7 @@ final class EventExtent {
         reboundEndMillis = window.rampOutEndMillis() + parameters.countReboundIntervals() * intervalMillis;
         cohortsByPage = DevicePages.indexByPage(
                 Streams.stream(event.periods().getCohorts())
-                        .map(cohort ->
-                                new PeriodCohort(cohort.period(), RoaringBitmap.and(cohort.devices(), participants)))
+                        .map(cohort -> cohort.withDevices(RoaringBitmap.and(cohort.devices(), participants)))
                         .toList(),
                 PeriodCohort::devices);
         selectionsByPage = DevicePages.indexByPage(

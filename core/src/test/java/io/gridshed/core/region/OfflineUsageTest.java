@@ -166,8 +166,9 @@ class OfflineUsageTest {
         region.confirmStates(region.streamDeviceIndexes().toArray());
         EventSpec emergency = createSpec("E2", 1).setPriority(95).build();
         List<Integer> restedDevices = region.streamDeviceIndexes()
-                .filter(deviceIndex -> DeviceOffsets.getRestoreMillis("E1", deviceIndex, START_MILLIS, 420_000)
-                        <= START_MILLIS + 84_000)
+                .filter(deviceIndex ->
+                        DeviceOffsets.UNGROUPED.getRestoreMillis("E1", deviceIndex, START_MILLIS, 420_000)
+                                <= START_MILLIS + 84_000)
                 .boxed()
                 .toList();
         region.advanceTo(START_MILLIS + 100_000);
