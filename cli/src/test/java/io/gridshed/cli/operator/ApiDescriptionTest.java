@@ -17,7 +17,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,15 @@ class ApiDescriptionTest {
         boolean isPermitted(Role role) {
             return permission == null || role.hasPermission(permission);
         }
+
+        String formatRoles() {
+            return permission == null
+                    ? "No token"
+                    : Arrays.stream(Role.values())
+                            .filter(this::isPermitted)
+                            .map(role -> "`" + role + "`")
+                            .collect(Collectors.joining(", "));
+        }
     }
 
     @BeforeAll
@@ -64,20 +74,30 @@ class ApiDescriptionTest {
     }
 
     @Test
+    void givesEveryOperationAUniqueIdentifier() {
+        for (String site : SITES) {
+            assertThat(fetchOpenApi(site).findValuesAsText("operationId"))
+                    .hasSameSizeAs(listOperations(site))
+                    .doesNotHaveDuplicates()
+                    .allMatch(operationId -> operationId.matches("[a-z]\\p{Alnum}+"))
+                    .contains("getEvents", "getEvent", "postEventCancel");
+        }
+    }
+
+    @Test
     void publishesEveryRoleAgainstEveryRoute() throws IOException {
         var table = new StringBuilder("# Roles by route\n\n")
-                .append("`ApiDescriptionTest` generates this table from the routes, and tests each cell on real nodes.")
+                .append(
+                        "`ApiDescriptionTest` generates this table from the routes, and tests every role on every route.")
                 .append(" [api.md](api.md#roles) describes the roles, and the fields that they cannot read.\n\n")
-                .append(formatRow("Route", role -> "`" + role + "`"))
-                .append(formatRow("---", _ -> "---"));
+                .append("| Roles | Routes |\n|---|---|\n");
         SITES.stream()
                 .flatMap(site -> listOperations(site).stream())
                 .distinct()
-                .sorted(Comparator.comparing(Operation::path).thenComparing(Operation::method))
-                .forEach(operation -> table.append(formatRow(
-                        "`" + operation.method() + " " + operation.path() + "`",
-                        role -> operation.isPermitted(role) ? "yes" : "-")));
-
+                .sorted(Comparator.comparing(Operation::method))
+                .collect(Collectors.groupingBy(Operation::formatRoles, TreeMap::new, Collectors.toList()))
+                .forEach((roles, operations) ->
+                        table.append("| %s | %s |\n".formatted(roles, formatRoutes(operations))));
         assertPublished("roles.md", table.toString());
     }
 
@@ -133,10 +153,13 @@ class ApiDescriptionTest {
                 .status();
     }
 
-    private static String formatRow(String firstCell, Function<Role, String> formatCell) {
-        return Arrays.stream(Role.values())
-                .map(formatCell)
-                .collect(Collectors.joining(" | ", "| " + firstCell + " | ", " |\n"));
+    private static String formatRoutes(List<Operation> operations) {
+        Map<String, String> methodsByPath = operations.stream()
+                .collect(Collectors.toMap(
+                        Operation::path, Operation::method, (first, second) -> first + "," + second, TreeMap::new));
+        return methodsByPath.entrySet().stream()
+                .map(entry -> "`" + entry.getValue() + " " + entry.getKey() + "`")
+                .collect(Collectors.joining("<br>"));
     }
 
     private static void assertPublished(String fileName, String expected) throws IOException {

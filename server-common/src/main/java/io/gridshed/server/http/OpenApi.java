@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CaseFormat;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.Problem;
@@ -48,7 +49,10 @@ public final class OpenApi {
     }
 
     private ObjectNode describeOperation(Route route) {
-        ObjectNode operation = Mappers.JSON.createObjectNode().put("summary", route.summary());
+        ObjectNode operation = Mappers.JSON
+                .createObjectNode()
+                .put("operationId", getOperationId(route))
+                .put("summary", route.summary());
         Permission permission = route.requiredPermission();
         if (permission != null) {
             operation.putArray("security").addObject().putArray("bearer").add(permission.toString());
@@ -77,6 +81,16 @@ public final class OpenApi {
         }
         responses.putObject("default").put("$ref", "#/components/responses/Problem");
         return operation;
+    }
+
+    /**
+     * Names an operation after its method and path, so that the name is as stable as they are. A collection before a
+     * path parameter is singular: {@code POST /v1/events/{event_id}/cancel} is {@code postEventCancel}.
+     */
+    private static String getOperationId(Route route) {
+        String words =
+                route.path().replaceAll("/v?[\\d.]+(?=/)|s?/\\{\\w+}", "").replaceAll("[/.]", "-");
+        return CaseFormat.LOWER_HYPHEN.to(CaseFormat.LOWER_CAMEL, route.method().toLowerCase(Locale.ROOT) + words);
     }
 
     private ObjectNode describeContent(Route.Content content) {
