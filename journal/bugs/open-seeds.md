@@ -4,12 +4,21 @@ A seed replays only at its commit.
 
 ## Open
 
-In 5460338 at 3b7c496a, `south-device-4` is curtailed throughout the interval from 420 s, but no result has a share of it.
-
-Neither that nor the following is traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
+These are not traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
 So it does in 4010064, and in 5310236 and 5320258 at e3e8a085. In 4010105 a device curtails outside its periods, and in 5310163 at e3e8a085 a charger gets no cancel.
 
 In 5470131 at bc4d1aba, a connector sends a charger its earlier lease 1.8 s after an amend to an earlier end was acknowledged, and the release 0.9 s later. The checker reports P5.
+
+## Seed 5460338 at 3b7c496a
+
+`south-device-4` was curtailed throughout the interval from 420 s, but no result had a share of it. We had suspected the curtailment periods or the sealing. The payment was right, and the model was wrong.
+
+An amend at 153 s made a gap from 418 s. The restore window of 88 s gave the device its return at 493 s. No ramp is settled, and a result excludes every whole interval of a gap.
+The model required that exclusion, and also a share of each curtailed interval, so no result could pass both checks. They meet only where a device's return comes a whole interval into a gap.
+
+`ResultGaps` now defines a gap for the second check: a request that was sent before the interval's end asked for it, and the result excludes it for every treated device.
+The check of commanded intervals became stricter, because a later request no longer excuses one. With that change alone, the seed passes at its commit.
+`EventStepsTest` has the case, and passed before the change. A result still reports the unsettled shed of only the first ramp-in and the last ramp-out.
 
 ## Seed 92 at 92d2723e
 

@@ -11,6 +11,9 @@ import io.gridshed.core.region.proto.LocalCancel;
 import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.IntervalRange;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +157,22 @@ class EventStepsTest {
 
         assertThat(window.startMillis()).isEqualTo(START_MILLIS);
         assertThat(window.endMillis()).isEqualTo(toMillis(expectedEndMinute));
+    }
+
+    @Test
+    void settlesTheRestoreWindowOfNoOccurrence() {
+        region.deliverEvent(createSpec(1, 100, 0, 100).setRestoreWindowMillis(4 * MINUTE_MILLIS));
+        region.addDevices("E1", 0, 1, 2, 3);
+        advanceToMinute(9);
+        region.deliverEvent(createSpec(1, 100, 0, 100).setRestoreWindowMillis(4 * MINUTE_MILLIS));
+        assertThat(region.getDesiredStates()).anyMatch(state -> state.expiresAtMillis() > toMillis(11));
+        advanceToMinute(70);
+
+        assertThat(EventWindow.computeWindow(region.getEvent("E1"), 60).endMillis())
+                .isEqualTo(toMillis(30));
+        assertThat(region.listParticipants("E1", BaselineMethod.CONTROL_GROUP, 60))
+                .hasSize(4)
+                .allMatch(device -> device.excludedIntervals().equals(List.of(new IntervalRange(10, 20))));
     }
 
     @Test

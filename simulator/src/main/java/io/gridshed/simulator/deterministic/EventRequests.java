@@ -99,7 +99,7 @@ final class EventRequests extends RequestSource {
                 CENTER,
                 ApiCall.createCall("POST", "/v1/events").withJson(request));
         submittedEventIds.add(eventId);
-        model.events.addSchedule(eventId, steps);
+        model.events.addSchedule(context.getNowMicros(), eventId, steps);
         model.events.addEnd(change.operation, eventId, requireNonNull(request.end()));
     }
 
@@ -144,7 +144,9 @@ final class EventRequests extends RequestSource {
                         .withJson(request));
         // An operator's end of an OpenADR event is a gap until the next step.
         model.events.addSchedule(
-                eventId, end == null || isOwnEvent(eventId) ? steps : List.of(new TargetStep(end, 0.0)));
+                context.getNowMicros(),
+                eventId,
+                end == null || isOwnEvent(eventId) ? steps : List.of(new TargetStep(end, 0.0)));
         if (request.end() != null) {
             model.events.addEnd(change.operation, eventId, request.end());
         }

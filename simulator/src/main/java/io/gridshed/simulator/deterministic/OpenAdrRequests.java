@@ -92,6 +92,7 @@ final class OpenAdrRequests extends RequestSource {
         long stepSeconds = drawDurationSeconds() / 3;
         boolean hasGap = random.nextBoolean();
         model.events.addSchedule(
+                context.getNowMicros(),
                 event.eventId(),
                 List.of(
                         new TargetStep(event.start().plusSeconds(stepSeconds), hasGap ? 0.0 : 1.0),

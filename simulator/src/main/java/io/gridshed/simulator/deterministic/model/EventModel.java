@@ -22,7 +22,9 @@ public final class EventModel {
 
     private record Cancel(Operation operation, String eventId) {}
 
-    private final ListMultimap<String, RangeSet<Long>> gapMillisByEventId = ArrayListMultimap.create();
+    private record Schedule(long sentMicros, RangeSet<Long> gapMillis) {}
+
+    private final ListMultimap<String, Schedule> schedulesByEventId = ArrayListMultimap.create();
     private final List<Cancel> cancels = new ArrayList<>();
 
     private final Map<String, Register<Instant>> ends = new HashMap<>();
@@ -56,7 +58,7 @@ public final class EventModel {
     }
 
     /** Records a request that sets or changes the event's schedule, with its steps if it has any. */
-    public void addSchedule(String eventId, @Nullable List<TargetStep> steps) {
+    public void addSchedule(long sentMicros, String eventId, @Nullable List<TargetStep> steps) {
         RangeSet<Long> gaps = TreeRangeSet.create();
         for (TargetStep step : requireNonNullElse(steps, List.<TargetStep>of())) {
             Range<Long> remainder = Range.atLeast(step.start().toEpochMilli());
@@ -66,19 +68,22 @@ public final class EventModel {
                 gaps.remove(remainder);
             }
         }
-        gapMillisByEventId.put(eventId, gaps);
+        schedulesByEventId.put(eventId, new Schedule(sentMicros, gaps));
     }
 
-    /** Returns whether the gaps of the event's requests together cover {@code millis}. */
+    /** Returns whether the gaps of the requests that were sent before the end of {@code millis} together cover it. */
     boolean mayBeInGap(String eventId, Range<Long> millis) {
         RangeSet<Long> gaps = TreeRangeSet.create();
-        gapMillisByEventId.get(eventId).forEach(gaps::addAll);
+        schedulesByEventId.get(eventId).stream()
+                .filter(schedule -> schedule.sentMicros() < 1000 * millis.upperEndpoint())
+                .forEach(schedule -> gaps.addAll(schedule.gapMillis()));
         return gaps.encloses(millis);
     }
 
     /** Returns whether {@code millis} lies within a gap of each of the event's requests. */
     boolean isInGap(String eventId, Range<Long> millis) {
         return mayBeInGap(eventId, millis)
-                && gapMillisByEventId.get(eventId).stream().allMatch(gaps -> gaps.encloses(millis));
+                && schedulesByEventId.get(eventId).stream()
+                        .allMatch(schedule -> schedule.gapMillis().encloses(millis));
     }
 }

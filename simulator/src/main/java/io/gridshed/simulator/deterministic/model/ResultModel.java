@@ -37,13 +37,15 @@ public final class ResultModel {
      * @param paidKeys those of {@code creditedShares} that are not in a ramp
      * @param commandedKeys those in the window in which the event commanded the device throughout
      * @param missingKeys those of {@code windowKeys} that are not excluded and have no reading
+     * @param gaps those of the window that lie between two occurrences
      */
     private record Content(
             Set<ReadingModel.Key> windowKeys,
             Map<ReadingModel.Key, Double> creditedShares,
             Set<ReadingModel.Key> paidKeys,
             Set<ReadingModel.Key> commandedKeys,
-            Set<ReadingModel.Key> missingKeys) {}
+            Set<ReadingModel.Key> missingKeys,
+            ResultGaps gaps) {}
 
     /** Exceeds the floating-point error of a sum of shares. */
     private static final double SHARE_TOLERANCE = 1e-9;
@@ -118,7 +120,8 @@ public final class ResultModel {
                 new LinkedHashMap<>(),
                 new HashSet<>(),
                 new LinkedHashSet<>(),
-                new LinkedHashSet<>());
+                new LinkedHashSet<>(),
+                new ResultGaps(events, manifest.eventId()));
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
@@ -136,6 +139,9 @@ public final class ResultModel {
                 if (offset >= 0 && offset < intervalCount && events.isInGap(manifest.eventId(), interval)) {
                     report.checkCase(
                             Promise.P7, isExcluded(device, offset), () -> key + " counts in a gap of " + version);
+                }
+                if (offset >= 0 && offset < intervalCount) {
+                    content.gaps().addInterval(interval, isExcluded(device, offset));
                 }
                 // The window is rounded outward, so its first and last intervals can be partly outside the event.
                 if (offset > 0
@@ -206,6 +212,7 @@ public final class ResultModel {
                 if (findUpload(key, requestedMicros)
                                 .filter(upload -> version.chain().eventId().equals(upload.eventId()))
                                 .isPresent()
+                        && !content.gaps().isGap(key.startMillis())
                         && !readings.mayPrecedeRebuild(key)) {
                     report.checkCase(
                             Promise.P7,
