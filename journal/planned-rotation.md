@@ -41,14 +41,33 @@ Releases at the limit ignore the measurement, or a restart would release most de
 [The docs](../docs/plan.md#measured-results) have the figures. Seeds up to 172 guided the design. The aim of 85 days in 100 is **missed** with 500,000 devices. The study was stopped after 47 of its 100 days, for lack of CPU time.
 It is not exactly the earlier study: its regions now have 14 days of readings and a weather forecast, and its series are longer.
 
-Open: the plan has no margin against the limit on commanded load. Both days that ended far below their quote reached about 700% in a repetition.
-A margin would make more quotes 0, because that limit scales with the target.
-
 | Related case | Before | After |
 |---|---|---|
 | Shed 6 minutes after a decrease by 90%; by 98% (`field`, 200,000 devices, seed 3) | 338%; 2,313% | The same |
 | A duration limit inside the restore window; dead meters without history | Open | Not addressed |
 | Quote of unmeasured water heaters that run all the time | 0 | In proportion to their load |
+
+## A margin against the limit on commanded load
+
+Two mild evenings of that study ended at 61% and 14% of their quote, at the cap of 700%. The system is linear, so the ratio of commanded load to target does not depend on the target, and spare devices give no margin against that cap.
+We removed the cap, and compared the planned peak of that ratio with the rounds' own, on 24 days below 35.5 °C with a limit of 1 hour and 500,000 devices (seeds 239 to 896):
+
+| Planned peak, higher region | Days | The rounds' peak | Lowest interval |
+|---|---|---|---|
+| 3.6 to 4.2 | 15 | 5.5 to 7.0 | 87% |
+| 4.6 to 6.0 | 5 | 5.5 to 9.2 | 88% |
+| Over 6 | 4 | 7.9 to 19.6 | 56% |
+
+| Option | Verdict |
+|---|---|
+| No cap | One day ran away to 1,960%, and another still collapsed |
+| A margin under the cap of 700% | A plan could use about 400%, which makes half of these quotes 0 |
+| **A cap of 1,000%, of which a plan uses 600%, and 85% of its rebound** | Chosen. On 20 days below 34.5 °C, the lowest interval was 85%. Five quotes fell by 24% to 61%, and the others by under 3% where both runs had the day |
+
+The allowance is still at most the measured rebound, so meters that show nothing stop at 200%.
+
+The same runs showed that the alarm `unsustainable` was useless at the quote: it came in the first 2 minutes on 17 of the 24 days. Successive plans differ by 7%, because their steps fall differently on the waves of rotation, and each demanded the whole margin again.
+A target that a plan has held now keeps that verdict until half of the margins is gone.
 
 ## Changed tests
 

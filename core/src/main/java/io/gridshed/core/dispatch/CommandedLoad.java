@@ -19,7 +19,7 @@ public final class CommandedLoad {
     private static final double REBOUND_ALLOWANCE_FRACTION = 0.5;
 
     /** The allowance for the rebound of rotated devices is at most this multiple of the limit without it. */
-    private static final double MAXIMUM_ROTATION_ALLOWANCE_RATIO = 2.5;
+    private static final double MAXIMUM_ROTATION_ALLOWANCE_RATIO = 4;
 
     private final Strata strata;
     private final List<StratumResponse> responses;

@@ -56,6 +56,7 @@ record EventPlanner(
      * @param limitWatts the limit on commanded load, before the allowance for {@code rotatedWatts}
      * @param burstFraction the share of the event's devices that begin together with the present additions
      * @param windowFraction the rotation window of the previous plan
+     * @param wasSustainable whether the previous plan held the same target
      */
     private record Progress(
             List<ResponseTrace> traces,
@@ -65,6 +66,7 @@ record EventPlanner(
             double rotatedWatts,
             double burstFraction,
             double windowFraction,
+            boolean wasSustainable,
             RoundMeasurement measurement) {
         static final Progress NONE = new Progress(
                 List.of(),
@@ -74,6 +76,7 @@ record EventPlanner(
                 0,
                 1,
                 RotationSchedule.DEFAULT_WINDOW_FRACTION,
+                false,
                 RoundMeasurement.getDefaultInstance());
     }
 
@@ -134,6 +137,7 @@ record EventPlanner(
                         Math.max(
                                 RotationSchedule.DEFAULT_WINDOW_FRACTION,
                                 event.controllerState().getPlan().getRotationWindowFraction()),
+                        wasSustainable(event),
                         measurement));
         setPlan(round, plan);
         round.getMeasurementBuilder().setRotationWindowFraction((float)
@@ -162,6 +166,12 @@ record EventPlanner(
         if (plan.getHasShortfall()) {
             round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
         }
+    }
+
+    private static boolean wasSustainable(RegionEvent event) {
+        return !RoundQueue.isChanged(event)
+                && !event.selectedDevices().isEmpty()
+                && !event.controllerState().getPlan().getHasShortfall();
     }
 
     private boolean isPlanCurrent(RegionEvent event, RoundMeasurement measurement) {
@@ -282,6 +292,7 @@ record EventPlanner(
                 measurement.getShedWatts() + measurement.getSilentWatts() + measurement.getSettlingWatts(),
                 isMeasured
                         ? measurement.getStandardErrorWatts() + Math.abs(measurement.getSettlingWatts()) / 2
-                        : Double.POSITIVE_INFINITY));
+                        : Double.POSITIVE_INFINITY,
+                progress.wasSustainable()));
     }
 }

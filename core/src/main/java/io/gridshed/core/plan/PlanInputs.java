@@ -14,6 +14,7 @@ import java.util.function.DoubleUnaryOperator;
  * @param windowFractions the rotation windows to choose from. The first is kept unless another is clearly better.
  * @param measuredWatts the shed once the commands in flight have settled
  * @param measurementErrorWatts its standard error; infinite if there is no measurement
+ * @param wasSustainable whether the previous plan held the same target
  */
 @SuppressWarnings("ArrayRecordComponent") // Inputs are never compared, and no array is modified.
 public record PlanInputs(
@@ -25,7 +26,8 @@ public record PlanInputs(
         List<Double> windowFractions,
         CommandLimit commandLimit,
         double measuredWatts,
-        double measurementErrorWatts) {
+        double measurementErrorWatts,
+        boolean wasSustainable) {
     /** The limit on commanded load. */
     @FunctionalInterface
     public interface CommandLimit {

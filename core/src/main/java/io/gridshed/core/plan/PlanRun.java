@@ -7,14 +7,20 @@ import java.util.function.ToDoubleFunction;
 /** Simulates the rounds of an event for one peak target, a step at a time. Not thread-safe. */
 final class PlanRun {
     private static final double TOLERANCE_WATTS = 1e-3;
+    /** The share of the maximum rotation allowance that is set aside. The rounds' peak is up to 1.8 times that of a plan's steps. */
+    private static final double SPARE_MAXIMUM_ALLOWANCE_FRACTION = 0.5;
+    /** The share of the rebound that earns no allowance, because the rounds get only what they measure. */
+    private static final double SPARE_REBOUND_FRACTION = 0.15;
 
     /**
      * What restricts a run, apart from the devices.
      *
      * @param spareFraction the unused devices that are set aside for each one that is added after the first step
+     * @param marginRatio scales that, and the margins of the limit on commanded load. That limit is proportional to the target,
+     *     so spare devices give no margin against it.
      */
-    record Policy(double spareFraction, boolean hasCommandLimit) {
-        static final Policy UNRESTRICTED = new Policy(0, false);
+    record Policy(double spareFraction, boolean hasCommandLimit, double marginRatio) {
+        static final Policy UNRESTRICTED = new Policy(0, false, 0);
     }
 
     private final PlanInputs inputs;
@@ -82,15 +88,10 @@ final class PlanRun {
     }
 
     private void addDevices(int step) {
-        headroomWatts = policy.hasCommandLimit()
-                ? inputs.commandLimit()
-                                .computeLimitWatts(
-                                        peakWatts, sumTypes(type -> type.getRotatedWatts(step)), getReboundWatts())
-                        - sumTypes(type -> type.getCommandedWatts(step))
-                : Double.POSITIVE_INFINITY;
+        headroomWatts = policy.hasCommandLimit() ? computeHeadroomWatts(step) : Double.POSITIVE_INFINITY;
         types.forEach(type -> type.prepareAdditions(step));
         // The first additions rest on the present load. The later ones rest on the model, and so need spare devices.
-        double usableFraction = step == 0 ? 1 : 1 / (1 + policy.spareFraction());
+        double usableFraction = step == 0 ? 1 : 1 / (1 + policy.marginRatio() * policy.spareFraction());
         takeSegments(inputs.reuseSegmentIndex(), usableFraction);
         var _ = takeDevices(type -> type.reusable, type -> type.getReusableWatts(step));
         takeSegments(types.isEmpty() ? 0 : types.getFirst().inputs.segmentWatts().length, usableFraction);
@@ -99,6 +100,18 @@ final class PlanRun {
             type.useLateDevices(step, lateFraction);
             type.commitAdditions(step);
         }
+    }
+
+    private double computeHeadroomWatts(int step) {
+        PlanInputs.CommandLimit limit = inputs.commandLimit();
+        double baseWatts = limit.computeLimitWatts(peakWatts, 0, 0);
+        double maximumAllowanceWatts =
+                limit.computeLimitWatts(peakWatts, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY) - baseWatts;
+        double reboundWatts = Math.min(
+                (1 - policy.marginRatio() * SPARE_REBOUND_FRACTION) * getReboundWatts(),
+                (1 - policy.marginRatio() * SPARE_MAXIMUM_ALLOWANCE_FRACTION) * maximumAllowanceWatts);
+        return limit.computeLimitWatts(peakWatts, sumTypes(type -> type.getRotatedWatts(step)), reboundWatts)
+                - sumTypes(type -> type.getCommandedWatts(step));
     }
 
     private void takeSegments(int endIndex, double usableFraction) {

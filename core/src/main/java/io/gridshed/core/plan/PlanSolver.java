@@ -23,6 +23,8 @@ public final class PlanSolver {
     private static final double SPARE_FRACTION_PER_REBOUND = 0.2;
     /** {@link #SPARE_FRACTION} covers this much rebound, which opt-outs alone can cause. */
     private static final double COVERED_REBOUND_RATIO = 0.3;
+    /** A target that held has a shortfall once its margins fall below this share. They exist to absorb the plans' noise. */
+    private static final double REQUIRED_MARGIN_RATIO = 0.5;
     /** A search lowers the target by this ratio until it holds. A far lower one can fail again, at its limit on commanded load. */
     private static final double DESCENT_RATIO = 0.7;
 
@@ -97,15 +99,17 @@ public final class PlanSolver {
     public Solution createPlan(double targetWatts) {
         double windowFraction = selectWindow(findUpperBoundWatts(targetWatts));
         double expectedWatts = findCapacityWatts(Policy.UNRESTRICTED, findUpperBoundWatts(targetWatts));
-        var policy = new Policy(computeSpareFraction(expectedWatts), true);
+        var policy = new Policy(computeSpareFraction(expectedWatts), true, 1);
         double sustainedWatts = findCapacityWatts(policy, expectedWatts);
         var sustained = new PlanRun(inputs, initialTypes, policy, sustainedWatts);
         var _ = countHeldSteps(sustained, sustainedWatts);
         double excessiveWatts = sustainedWatts + (1 - SUSTAINABLE_FRACTION) * expectedWatts;
         var excessive = new PlanRun(inputs, initialTypes, policy, excessiveWatts);
         var _ = countHeldSteps(excessive, excessiveWatts);
+        Policy shortfallPolicy =
+                inputs.wasSustainable() ? new Policy(policy.spareFraction(), true, REQUIRED_MARGIN_RATIO) : policy;
         int heldStepCount = countHeldSteps(
-                new PlanRun(inputs, initialTypes, policy, targetWatts), SUSTAINABLE_FRACTION * targetWatts);
+                new PlanRun(inputs, initialTypes, shortfallPolicy, targetWatts), SUSTAINABLE_FRACTION * targetWatts);
         EventPlan.Builder plan = EventPlan.newBuilder()
                 .setStartMillis(grid.startMillis())
                 .setRotationWindowFraction(windowFraction)
@@ -161,7 +165,7 @@ public final class PlanSolver {
     private double selectWindow(double upperBoundWatts) {
         List<Double> fractions = inputs.windowFractions();
         double bestFraction = fractions.getFirst();
-        var policy = new Policy(0, true);
+        var policy = new Policy(0, true, 1);
         double bestWatts = fractions.size() > 1 ? findCapacityWatts(policy, upperBoundWatts) : 0;
         for (double fraction : fractions.subList(1, fractions.size())) {
             List<TypeRun> types =

@@ -33,6 +33,22 @@ class QuoteTest {
     }
 
     @Test
+    void keepsMarginsOnMildDaysUnderALimitOfOneHour() {
+        var study = new QuoteStudy(LoopFleet.PHYSICAL, 6, ClosedLoop.ONE_REGION);
+        study.runEarlierDay(new Day(1, 35, 10, 16, 2), DEVICE_COUNT);
+
+        Outcome afternoon = study.runDay(new Day(2, 33, 11, 15, 1), DEVICE_COUNT, 1, _ -> {});
+        Outcome evening = study.runDay(new Day(3, 32, 10, 18, 1), DEVICE_COUNT, 1, _ -> {});
+
+        assertThat(afternoon.quotedWatts()).isPositive();
+        assertThat(afternoon.alarmMinutes())
+                .matches(minutes -> minutes < 0 || minutes > 5, "no alarm in the first 5 minutes");
+        assertThat(evening.quotedWatts())
+                .as("any target needs the whole limit on commanded load")
+                .isZero();
+    }
+
+    @Test
     void keepsTomorrowsQuoteWhileAnotherEventRampsUp() {
         var loop = new ClosedLoop(FieldFleet.createVariant("field", 1), ClosedLoop.ONE_REGION, DEVICE_COUNT / 2, 1);
         loop.runUntil(30);
