@@ -79,7 +79,7 @@ public final class CenterNode {
                 stateMachine, log, clock, context.config().getRegionNames());
         context.liveConfig().addListener(config -> replica.setRegions(config.getRegionNames()));
         closer.register(Reconciler.startReconciler(
-                context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
+                context, context.createTaskRunner(), replica, links, settings.rebalanceInterval())::close);
         var services = CenterServices.createServices(context, settings, replica, links);
         if (context.runtime().shouldWarmUp()) {
             TaskRunner tasks = context.createTaskRunner();

@@ -741,6 +741,7 @@ class ReconciliationTest {
 
     private void startReconciler(RegionLinks links) {
         reconciler = Reconciler.startReconciler(
+                context,
                 new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
                 leaderReplica,
                 links,

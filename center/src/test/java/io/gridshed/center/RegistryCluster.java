@@ -72,6 +72,7 @@ final class RegistryCluster implements Closeable {
         closer.register(context::close);
         replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), REGIONS);
         closer.register(Reconciler.startReconciler(
+                context,
                 new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry()),
                 replica,
                 new RegionLinks(context, Duration.ofSeconds(10)),

@@ -19,10 +19,12 @@ import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.udp.StartupListener;
 import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.gateway.udp.UdpTransport;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.NodeList;
 import io.gridshed.server.node.NodeContext;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -52,7 +54,8 @@ public final class Gateway implements AutoCloseable {
         NodeConfig node = context.node();
         ClusterConfig config = context.config();
         ClusterSecrets secrets = context.secrets();
-        byte[] deviceSecret = secrets.readDeviceSecret();
+        List<Secret> deviceSecrets =
+                secrets.readDeviceSecrets(context.config(), context.node().site());
         Map<String, NodeList> nodeLists = new ConcurrentHashMap<>();
         context.liveConfig()
                 .addListener(newConfig -> nodeLists.putAll(Maps.toMap(
@@ -65,13 +68,13 @@ public final class Gateway implements AutoCloseable {
                 UdpPorts.PROCESSOR_COUNT,
                 new GatewayDependencies(control, digests, readingSink, context.timeSource(), node.site(), nodeLists));
         MqttTransport mqttTransport = MqttTransport.startTransport(
-                new CoreBackend(core, deviceSecret),
+                new CoreBackend(core, deviceSecrets),
                 settings,
                 core.getCounters(),
                 node.getBindAddress(NodePort.MQTT),
                 secrets.getNodeCertificateFile(node.id()),
                 secrets.getNodeKeyFile(node.id()));
-        UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecret, listener);
+        UdpTransport udpTransport = UdpTransport.startTransport(core, deviceSecrets, listener);
         core.getCounters().registerMetrics(context.metrics());
         mqttTransport.registerMetrics(context.metrics());
         Gauge.builder("gridshed.gateway.udp.sessions", udpTransport::getSessionCount)
@@ -80,7 +83,7 @@ public final class Gateway implements AutoCloseable {
                 mqttTransport,
                 udpTransport,
                 new ConnectorHub(
-                        core, deviceSecret, registers, () -> context.config().nodes()));
+                        core, deviceSecrets, registers, () -> context.config().nodes()));
     }
 
     public ConnectorHub getConnectorHub() {

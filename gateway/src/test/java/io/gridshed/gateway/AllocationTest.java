@@ -114,7 +114,7 @@ class AllocationTest {
                 new GatewayDependencies(control, digests, sink, clock, "north", Map.of("north", nodes)));
         shards = core.getShards().workers().toArray(Worker[]::new);
         input = new CoapBinding(
-                        core, SimulatedCell.DEVICE_SECRET, new SplittableRandom(1), _ -> nodeSocket, _ -> nodeSocket)
+                        core, SimulatedCell.DEVICE_SECRETS, new SplittableRandom(1), _ -> nodeSocket, _ -> nodeSocket)
                 .createDeviceInput();
         Arrays.setAll(
                 appliedNumbers,
@@ -219,8 +219,8 @@ class AllocationTest {
         int index = (int) endpoint.readConnectionId(array, 0, length);
         FromNode message = endpoint.decodeDatagram(array, 0, length, _ -> sessions[index]);
         if (message instanceof FromNode.HelloReply hello) {
-            byte[] key =
-                    new DeviceKeyDeriver(SimulatedCell.DEVICE_SECRET).deriveKey(MemoryControlLog.getDeviceId(index), 0);
+            byte[] key = new DeviceKeyDeriver(SimulatedCell.DEVICE_SECRETS)
+                    .deriveKey(MemoryControlLog.getDeviceId(index), 0);
             sessions[index] = endpoint.openSession(key, hello.challenge(), index, 0, 1);
         } else if (message instanceof FromNode.Push push) {
             appliedNumbers[index] = push.command().state().sequenceNumber();

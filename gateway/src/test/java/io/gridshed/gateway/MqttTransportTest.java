@@ -24,6 +24,7 @@ import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.protocol.mqtt.Publication;
 import io.gridshed.protocol.mqtt.Uplink;
 import io.gridshed.server.node.ConnectionBudget;
+import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -133,12 +134,17 @@ class MqttTransportTest {
 
     @Test
     void refusesKeyOfOtherDeviceAndUnknownDevice() {
-        for (String deviceId : List.of(MemoryControlLog.getDeviceId(0), "unknown")) {
+        // An unknown device may be arriving from another region, whose keys this one cannot check.
+        Map<String, Integer> expectedCodes = Map.of(
+                MemoryControlLog.getDeviceId(0),
+                MqttReturnCode.RETURN_CODE_BAD_USERNAME_OR_PASSWORD,
+                "unknown",
+                Byte.toUnsignedInt(MqttConnectReturnCode.CONNECTION_REFUSED_SERVER_UNAVAILABLE_5.byteValue()));
+        for (String deviceId : expectedCodes.keySet()) {
             assertThatThrownBy(() -> new Client(deviceId, derivePassword(1)))
                     .isInstanceOfSatisfying(
                             MqttException.class,
-                            e -> assertThat(e.getReasonCode())
-                                    .isEqualTo(MqttReturnCode.RETURN_CODE_BAD_USERNAME_OR_PASSWORD));
+                            e -> assertThat(e.getReasonCode()).isEqualTo(expectedCodes.get(deviceId)));
         }
     }
 
@@ -260,7 +266,7 @@ class MqttTransportTest {
 
     private String derivePassword(int deviceIndex) {
         return HexFormat.of()
-                .formatHex(new DeviceKeyDeriver(cell.directory.getSecrets().readDeviceSecret())
+                .formatHex(new DeviceKeyDeriver(cell.directory.getSecrets().readDeviceSecrets())
                         .deriveKey(MemoryControlLog.getDeviceId(deviceIndex), 0));
     }
 

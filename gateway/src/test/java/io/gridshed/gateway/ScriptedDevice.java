@@ -137,7 +137,7 @@ final class ScriptedDevice {
     }
 
     private byte[] deriveKey() {
-        return new DeviceKeyDeriver(SimulatedCell.DEVICE_SECRET).deriveKey(getDeviceId(), keyGeneration);
+        return new DeviceKeyDeriver(SimulatedCell.DEVICE_SECRETS).deriveKey(getDeviceId(), keyGeneration);
     }
 
     private String getDeviceId() {

@@ -18,6 +18,7 @@ import io.gridshed.gateway.shard.GatewaySettings;
 import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
@@ -36,7 +37,7 @@ import java.util.stream.IntStream;
 
 /** Three gateways and real agents, on one simulated clock and a network with loss, duplication and log-normal delay. */
 final class SimulatedCell {
-    static final byte[] DEVICE_SECRET = new byte[32];
+    static final List<Secret> DEVICE_SECRETS = List.of(new Secret(new byte[Secret.LENGTH], Secret.Scope.SHARED));
     static final NodeList NODE_LIST = createNodeList("north");
     static final NodeList OTHER_NODE_LIST = createNodeList("south");
 
@@ -120,7 +121,7 @@ final class SimulatedCell {
         return new TestDevice(
                 runtime,
                 deviceIndex,
-                DEVICE_SECRET,
+                DEVICE_SECRETS,
                 keyGeneration,
                 NODE_LIST,
                 (node, kind, datagram) -> sendRequest(new Request(deviceIndex, node, kind, datagram.toByteArray())),
@@ -219,7 +220,7 @@ final class SimulatedCell {
             core = GatewayCore.createCore(
                     settings, 1, new GatewayDependencies(control, digests, readings, clock, "north", nodeLists));
             var binding =
-                    new CoapBinding(core, DEVICE_SECRET, random, _ -> this::sendDatagram, _ -> this::sendDatagram);
+                    new CoapBinding(core, DEVICE_SECRETS, random, _ -> this::sendDatagram, _ -> this::sendDatagram);
             shards = defersStartupRequests
                     ? binding.deferStartupRequests(new StartupRequests())
                     : core.getShards().workers();

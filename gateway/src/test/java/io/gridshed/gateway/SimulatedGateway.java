@@ -4,6 +4,8 @@ import io.gridshed.agent.AgentSettings;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.protocol.credential.DeviceCredentials;
+import io.gridshed.protocol.credential.Secret;
+import java.util.List;
 import java.util.Map;
 
 /** One gateway of a {@link SimulatedCell} with one enrolled device, for the tests of the transports' packages. */
@@ -14,8 +16,8 @@ public final class SimulatedGateway {
         return cell.nodes.getFirst().core;
     }
 
-    public byte[] getDeviceSecret() {
-        return SimulatedCell.DEVICE_SECRET;
+    public List<Secret> getDeviceSecrets() {
+        return SimulatedCell.DEVICE_SECRETS;
     }
 
     public DeviceCredentials getCredentials() {

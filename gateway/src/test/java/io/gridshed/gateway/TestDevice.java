@@ -8,6 +8,7 @@ import io.gridshed.agent.platform.MemoryStorage;
 import io.gridshed.agent.platform.MessageKind;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
@@ -17,6 +18,7 @@ import io.gridshed.protocol.message.SequenceNumber;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The real agent on a constant load, with storage in memory. Its connection ID is its device index. */
 final class TestDevice extends MemoryStorage implements DevicePlatform {
@@ -41,7 +43,7 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     TestDevice(
             AgentRuntime runtime,
             int deviceIndex,
-            byte[] deviceSecret,
+            List<Secret> deviceSecrets,
             int keyGeneration,
             NodeList nodeList,
             DatagramOutput output,
@@ -52,7 +54,9 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
         this.output = output;
         String deviceId = MemoryControlLog.getDeviceId(deviceIndex);
         credentials = new DeviceCredentials(
-                deviceId, new DeviceKeyDeriver(deviceSecret).deriveKey(deviceId, keyGeneration), nodeList);
+                deviceId,
+                new DeviceKeyDeriver(extendSecrets(deviceSecrets)).deriveKey(deviceId, keyGeneration),
+                nodeList);
         bootAgent(nowMillis);
     }
 
@@ -134,5 +138,10 @@ final class TestDevice extends MemoryStorage implements DevicePlatform {
     @Override
     public void discardReadings(long firstIntervalStartMillis, int readingCount) {
         super.removeReadings(firstIntervalStartMillis, readingCount);
+    }
+
+    /** For a generation of the next secret, the device uses the newest one that it has. */
+    private static List<Secret> extendSecrets(List<Secret> secrets) {
+        return Stream.concat(secrets.stream(), Stream.of(secrets.getLast())).toList();
     }
 }

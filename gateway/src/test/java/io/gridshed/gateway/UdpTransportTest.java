@@ -65,7 +65,7 @@ class UdpTransportTest {
             devices.add(new TestDevice(
                     runtime,
                     deviceIndex,
-                    cell.directory.getSecrets().readDeviceSecret(),
+                    cell.directory.getSecrets().readDeviceSecrets(),
                     0,
                     BootstrapNodes.createNodeList(cell.config, LoopbackCell.REGION),
                     this::sendDatagram,

@@ -57,6 +57,7 @@ final class OutboxDeliverer {
     private final CenterReplica replica;
     private final RegionLink link;
     private final CellSupervisor supervisor;
+    private final ForeignKeys foreignKeys;
 
     /** The items up to this one need no further early copy. */
     private long earlyCopySequence;
@@ -84,10 +85,11 @@ final class OutboxDeliverer {
     /** @param archived completes when the batch may be sent */
     private record Attempt(Batch batch, CompletableFuture<?> archived, CompletableFuture<ControlResult> answer) {}
 
-    OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor) {
+    OutboxDeliverer(CenterReplica replica, RegionLink link, CellSupervisor supervisor, ForeignKeys foreignKeys) {
         this.replica = replica;
         this.link = link;
         this.supervisor = supervisor;
+        this.foreignKeys = foreignKeys;
     }
 
     /** Waits for items and delivers them until the outbox is empty. After a failure, the next call starts at its head. */
@@ -225,6 +227,8 @@ final class OutboxDeliverer {
         // If a record has changed meanwhile, the next iteration builds the message again.
         if (replica.readState(state -> batch.items().stream().allMatch(state.getOutbox()::isCurrent))) {
             RegistryChange.Builder ordered = message.toBuilder()
+                    .addAllDeviceKeys(
+                            foreignKeys.listKeys(replica.readState(CenterState::getDirectory), batch.items(), message))
                     .setPreviousSequence(getSentSequence(inFlight))
                     .setMaxTransferRecordBytes(MAX_MESSAGE_RECORD_BYTES);
             CompletableFuture<?> archived = batch.hasChange(GatedChanges::isGated)

@@ -1,6 +1,7 @@
 package io.gridshed.center.reconciliation;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.task.TaskRunner;
 import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
@@ -24,7 +25,11 @@ public final class Reconciler implements AutoCloseable {
 
     /** @param tasks is closed with the reconciler */
     public static Reconciler startReconciler(
-            TaskRunner tasks, CenterReplica replica, RegionLinks links, Duration rebalanceInterval) {
+            NodeContext context,
+            TaskRunner tasks,
+            CenterReplica replica,
+            RegionLinks links,
+            Duration rebalanceInterval) {
         var reconciler = new Reconciler(tasks, replica.getWaiter());
         replica.setDecisionProtector(new DecisionProtector(replica, links)::protectDecision);
         var eventDeliverer = new EventDeliverer(replica, links, reconciler::runAttempt);
@@ -37,7 +42,8 @@ public final class Reconciler implements AutoCloseable {
             tasks.repeatTask(
                     "outbox-delivery-" + link.getRegion(),
                     Duration.ZERO,
-                    new OutboxDeliverer(replica, link, supervisor)::deliverItems);
+                    new OutboxDeliverer(replica, link, supervisor, new ForeignKeys(context, link.getRegion()))
+                            ::deliverItems);
         });
         return reconciler;
     }

@@ -54,7 +54,8 @@ public final class CenterResults implements AutoCloseable {
     private final TaskRunner tasks;
 
     private CenterResults(NodeContext context, VersionLog log, ResultVersionChains chains, RequestAuditor audit) {
-        versions = new EventVersions(log, chains, context.secrets().readResultsKey(), context.timeSource());
+        versions = new EventVersions(
+                log, chains, context.secrets().readResultsKey(context.node().site()), context.timeSource());
         this.audit = audit;
         tasks = context.createTaskRunner();
         regionClients = region -> RegionResultsClient.connectToRegion(context, region);

@@ -22,6 +22,7 @@ import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
 import io.gridshed.client.operator.ExemptionRequest;
+import io.gridshed.client.operator.KeyStatus;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.ProgramDefinition;
@@ -179,7 +180,13 @@ public final class CenterRoutes {
                         Permission.ADMINISTER,
                         "Revoke the keys of devices and derive new ones",
                         DeviceListRequest.class,
-                        (request, body) -> devices.rotateKeys(Caller.fromRequest(request), body)));
+                        (request, body) -> devices.rotateKeys(Caller.fromRequest(request), body)),
+                Route.defineRoute(
+                                "GET",
+                                KeyStatus.PATH,
+                                Permission.ADMINISTER,
+                                "Count the devices whose keys an earlier bundle can derive")
+                        .respondWithJson(KeyStatus.class, _ -> devices.getKeyStatus()));
     }
 
     private static List<Route> createLimitRoutes(ExemptionService exemptions, ProgramService programs) {

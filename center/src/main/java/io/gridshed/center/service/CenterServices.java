@@ -31,7 +31,7 @@ public record CenterServices(
             NodeContext context, CenterSettings settings, CenterReplica replica, RegionLinks links) {
         return new CenterServices(
                 new EventService(context::config, settings, replica, links),
-                new DeviceService(context::config, context.secrets().readDeviceSecret(), settings, replica),
+                new DeviceService(context::config, context.secrets().readDeviceSecrets(), settings, replica),
                 new DeviceImporter(context, settings, replica, links),
                 new ExemptionService(settings, replica, new ConnectorService(context, replica, links)),
                 new ExemptionImporter(context, settings, replica, links),

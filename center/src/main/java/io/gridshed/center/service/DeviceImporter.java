@@ -51,7 +51,7 @@ public final class DeviceImporter {
     private final CenterReplica replica;
     private final RegionLinks links;
 
-    private final int minKeyGeneration;
+    private final DeviceKeyDeriver keyDeriver;
     private final Semaphore importPermit = new Semaphore(1);
 
     private record AuditDetail(String fileName, long newCount, long updatedCount) {}
@@ -62,7 +62,7 @@ public final class DeviceImporter {
         this.settings = settings;
         this.replica = replica;
 
-        minKeyGeneration = new DeviceKeyDeriver(context.secrets().readDeviceSecret()).getMinNewGeneration();
+        keyDeriver = new DeviceKeyDeriver(context.secrets().readDeviceSecrets());
     }
 
     /** Throws before the first report if the file is invalid, and has then changed nothing. */
@@ -193,7 +193,8 @@ public final class DeviceImporter {
                 var content = batch.get().content().toBuilder()
                         .setRequestId(requestId)
                         .setAttempt(attempt)
-                        .setMinKeyGeneration(minKeyGeneration);
+                        .setMinKeyGeneration(keyDeriver.getMinNewGeneration(context.config()
+                                .getRegionIndex(batch.get().content().getRegion())));
                 inFlight.addLast(new Append(
                         content.getRegion(),
                         batch.get().deviceCount(),

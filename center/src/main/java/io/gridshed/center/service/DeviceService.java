@@ -15,15 +15,18 @@ import io.gridshed.client.operator.BootstrapNodes;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
+import io.gridshed.client.operator.KeyStatus;
 import io.gridshed.client.operator.MoveRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -40,6 +43,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
@@ -47,15 +51,18 @@ import org.roaringbitmap.RoaringBitmap;
 /** Moves and removes devices, and manages their keys. */
 public final class DeviceService {
     private final Supplier<ClusterConfig> getConfig;
-    private final byte[] deviceSecret;
+    private final List<Secret> deviceSecrets;
     private final CenterSettings settings;
     private final CenterReplica replica;
     private final RequestRunner runner;
 
     public DeviceService(
-            Supplier<ClusterConfig> getConfig, byte[] deviceSecret, CenterSettings settings, CenterReplica replica) {
+            Supplier<ClusterConfig> getConfig,
+            List<Secret> deviceSecrets,
+            CenterSettings settings,
+            CenterReplica replica) {
         this.getConfig = getConfig;
-        this.deviceSecret = deviceSecret;
+        this.deviceSecrets = deviceSecrets;
         this.settings = settings;
         this.replica = replica;
         runner = new RequestRunner(replica);
@@ -144,18 +151,51 @@ public final class DeviceService {
                 caller,
                 "rotate_keys",
                 request,
-                operation -> operation
-                        .getRotateKeysBuilder()
-                        .addAllDeviceIds(request.deviceIds())
-                        .setMinKeyGeneration(computeMinKeyGeneration()));
+                operation -> operation.setRotateKeys(createRotation(request.deviceIds())));
         return runner.awaitDelivery(decision, settings.deliveryTimeout());
     }
 
-    private int computeMinKeyGeneration() {
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        return replica.readState(CenterState::wasRestored)
+    private RotateKeys createRotation(List<String> deviceIds) {
+        var deriver = new DeviceKeyDeriver(deviceSecrets);
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        checkSecrets(deriver, directory.findDevices(deviceIds).stream().map(directory::getKeyGeneration));
+        int minGeneration = replica.readState(CenterState::wasRestored)
                 ? deriver.getMinGenerationAfterRestore(replica.getEpochMillis())
-                : deriver.getMinNewGeneration();
+                : deriver.getMinNewGeneration(0);
+        return RotateKeys.newBuilder()
+                .addAllDeviceIds(deviceIds)
+                .setMinKeyGeneration(minGeneration)
+                .addAllRegions(
+                        minGeneration < deriver.getSharedGenerationCount()
+                                ? List.of()
+                                : getConfig.get().getRegionNames())
+                .build();
+    }
+
+    private static void checkSecrets(DeviceKeyDeriver deriver, IntStream keyGenerations) {
+        if (!keyGenerations.allMatch(deriver::hasSecret)) {
+            throw ProblemType.UNAVAILABLE.createException(
+                    "This node lacks the newest device secret. Install its bundle, and restart it.");
+        }
+    }
+
+    /** Scans the directory for the enrolled devices whose keys are of an earlier secret. */
+    public KeyStatus getKeyStatus() {
+        var deriver = new DeviceKeyDeriver(deviceSecrets);
+        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+        int sharedEnd = deriver.getSharedGenerationCount();
+        int outdatedEnd = Math.max(sharedEnd, deriver.getMinNewGeneration(0));
+        IntFunction<IntStream> streamDevicesBelow = generation -> IntStream.range(0, directory.getDeviceCount())
+                .filter(index -> directory.getKeyGeneration(index) < generation
+                        && !directory.getFinalRegion(index).isEmpty());
+        return new KeyStatus(
+                streamDevicesBelow.apply(sharedEnd).count(),
+                streamDevicesBelow.apply(outdatedEnd).count(),
+                streamDevicesBelow
+                        .apply(outdatedEnd)
+                        .limit(KeyStatus.MAX_LISTED_COUNT)
+                        .mapToObj(directory::getDeviceId)
+                        .toList());
     }
 
     /** Writes the credentials of the selected devices as CSV, after recording the export in the audit log. */
@@ -172,11 +212,8 @@ public final class DeviceService {
                 : deviceIds.stream()
                         .mapToInt(deviceId -> getEnrolledDeviceIndex(directory, deviceId))
                         .toArray();
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        if (!Arrays.stream(indexes).map(directory::getKeyGeneration).allMatch(deriver::hasSecret)) {
-            throw ProblemType.UNAVAILABLE.createException(
-                    "This node lacks the newest device secret. Install its bundle, and restart it.");
-        }
+        var deriver = new DeviceKeyDeriver(deviceSecrets);
+        checkSecrets(deriver, Arrays.stream(indexes).map(directory::getKeyGeneration));
         runner.commitRequest(
                 new Caller(principal, UUID.randomUUID().toString()),
                 "export_credentials",

@@ -48,7 +48,7 @@ public final class TokenService {
         return isTokenRevoked(tokenId);
     }
 
-    /** The token is valid at every node at once, since a node needs only the cluster's secret to verify it. */
+    /** The token is valid at every node at once, since a node needs only the public key to verify it. */
     public TokenDetails issueToken(Caller caller, TokenRequest request) {
         var claims = new Principal(
                 RegionViews.deriveId("t-", caller.requestId()),

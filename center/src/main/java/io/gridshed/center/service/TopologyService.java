@@ -16,6 +16,7 @@ import io.gridshed.server.http.Route;
 import io.gridshed.server.log.LoggedTopology;
 import io.gridshed.server.node.NodeContext;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 
 /** Reads and changes the cluster's regions and nodes. */
@@ -69,8 +70,9 @@ public record TopologyService(NodeContext context, CenterSettings settings, Cent
             throw new InvalidInputException("The topology is invalid: " + e.getMessage(), e);
         }
         Checks.checkInput(
-                next.getRegionNames().containsAll(current.getRegionNames()),
-                "regions must include " + current.getRegionNames() + ", because a region cannot be removed");
+                Collections.indexOfSubList(next.getRegionNames(), current.getRegionNames()) == 0,
+                "regions must begin with " + current.getRegionNames()
+                        + ", because a region cannot be removed or reordered");
         for (ConnectorConfig connector : current.connectors()) {
             Checks.checkInput(
                     next.connectors().stream()

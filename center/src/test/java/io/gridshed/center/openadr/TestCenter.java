@@ -306,7 +306,7 @@ final class TestCenter implements Closeable {
         int version = versions.size() + 1;
         var totals = new ResultTotals(
                 10, 10, shedWh, 0, shedWh - 500, shedWh + 500, 0, 0, 0, 0, Map.of(), null, null, null, null);
-        PrivateKey key = context.secrets().readResultsKey();
+        PrivateKey key = context.secrets().readResultsKey(context.node().site());
         var regionalResults = windows.stream()
                 .map(window -> new RegionalManifest(
                         1,
@@ -391,8 +391,8 @@ final class TestCenter implements Closeable {
         leader = Closer.create();
         var replica = CenterReplica.createReplica(stateMachine, log, context.timeSource(), regionNames);
         var links = new RegionLinks(context, TIMEOUT);
-        leader.register(
-                Reconciler.startReconciler(context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
+        leader.register(Reconciler.startReconciler(
+                context, context.createTaskRunner(), replica, links, Duration.ofHours(1))::close);
         Duration deliveryTimeout = Duration.ofMillis(100);
         var settings = new CenterSettings(
                 TIMEOUT, deliveryTimeout, TIMEOUT, TIMEOUT, Duration.ofMinutes(20), 2, Duration.ofHours(8), 1000);

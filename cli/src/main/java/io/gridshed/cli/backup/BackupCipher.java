@@ -8,6 +8,8 @@ import com.google.crypto.tink.StreamingAead;
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.protocol.credential.Secret;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,8 +31,12 @@ final class BackupCipher {
 
     /** Returns a cipher for each of the cluster's backup secrets, oldest first. */
     static List<BackupCipher> readCiphers(ClusterSecrets secrets) {
-        return KeyFiles.readSecrets(secrets.getBackupSecretFile()).stream()
-                .map(BackupCipher::new)
+        List<Secret> backupSecrets = KeyFiles.readSecrets(secrets.getBackupSecretFile());
+        Checks.checkInput(
+                backupSecrets.getLast().scope() != Secret.Scope.DERIVED,
+                secrets.getBackupSecretFile() + " is that of one site. Run this in the administration directory.");
+        return backupSecrets.stream()
+                .map(secret -> new BackupCipher(secret.bytes()))
                 .toList();
     }
 

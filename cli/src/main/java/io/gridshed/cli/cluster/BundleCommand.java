@@ -1,6 +1,5 @@
 package io.gridshed.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
@@ -8,7 +7,6 @@ import io.gridshed.cli.process.NodeProcesses;
 import io.gridshed.client.config.ArchiveSettings;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.Checks;
@@ -18,12 +16,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -61,15 +58,13 @@ final class BundleCommand implements Callable<Integer> {
                 !ArchiveLocations.lacksSharedLocation(config),
                 "cluster.yaml needs settings.archive.url, a location that every voter can reach and that survives the loss of a site");
         List<NodeConfig> nodes = selection.selectNodes(config);
+        var secrets = new BundleSecrets(directory.getSecrets(), config);
+        Map<NodeConfig, Map<Path, String>> filesByNode = new LinkedHashMap<>();
         var processes = new NodeProcesses(directory, config.nodes().size());
         for (NodeConfig node : nodes) {
             Path bundle = outputDirectory.resolve(node.id());
             Checks.checkInput(!Files.exists(bundle), bundle + " already exists");
-            for (Path file : listSecretFiles(directory.getSecrets(), config, node)) {
-                Checks.checkInput(
-                        Files.exists(file),
-                        file + " does not exist. 'gridshed certificate issue' creates a node's certificate.");
-            }
+            filesByNode.put(node, secrets.readNodeFiles(node));
             if (movesLogs) {
                 Path logs = directory.getNodeDirectory(node.id());
                 Checks.checkInput(
@@ -86,56 +81,28 @@ final class BundleCommand implements Callable<Integer> {
         }
         for (var entry : connectorNames.entrySet()) {
             String id = entry.getKey().id();
-            ClusterSecrets secrets = directory.getSecrets();
-            writeBundle(
-                    directory,
-                    id,
-                    List.of(
-                            secrets.getAuthorityCertificateFile(),
-                            secrets.getConnectorCertificateFile(id),
-                            secrets.getConnectorKeyFile(id),
-                            secrets.getConnectorSecretFile(entry.getValue())));
+            writeBundle(directory, id, secrets.readConnectorFiles(entry.getValue(), id));
             command.commandLine()
                     .getOut()
                     .println(outputDirectory.resolve(id) + " is for host "
                             + entry.getKey().publicHost());
         }
-        for (NodeConfig node : nodes) {
-            writeBundle(directory, node.id(), listSecretFiles(directory.getSecrets(), config, node));
+        for (var entry : filesByNode.entrySet()) {
+            NodeConfig node = entry.getKey();
+            writeBundle(directory, node.id(), entry.getValue());
             command.commandLine().getOut().println(outputDirectory.resolve(node.id()) + " is for host " + node.host());
         }
         return ExitStatus.SUCCESS;
     }
 
-    /** A center node also needs the files in the secrets directory that its OpenADR settings name. */
-    private static List<Path> listSecretFiles(ClusterSecrets secrets, ClusterConfig config, NodeConfig node)
+    private void writeBundle(ClusterDirectory directory, String nodeId, Map<Path, String> secretFiles)
             throws IOException {
-        List<Path> files = new ArrayList<>(secrets.listNodeFiles(node.id()));
-        if (node.isVoter()) {
-            files.add(secrets.getBackupSecretFile());
-            if (ArchiveLocations.needsCredentials(ArchiveLocations.resolveUrl(config, secrets))) {
-                files.add(secrets.getArchiveCredentialsFile());
-            }
-        }
-        JsonNode openAdr = config.settings().get("openadr");
-        if (node.isCenter() && openAdr != null) {
-            Stream.of("client_secret_file", "ca_file")
-                    .flatMap(key -> openAdr.findValues(key).stream())
-                    .filter(JsonNode::isTextual)
-                    .map(name -> secrets.directory().resolve(name.asText()).normalize())
-                    .filter(file -> file.startsWith(secrets.directory()))
-                    .forEach(files::add);
-        }
-        return files;
-    }
-
-    private void writeBundle(ClusterDirectory directory, String nodeId, List<Path> secretFiles) throws IOException {
         ClusterDirectory bundle = ClusterDirectory.locateCluster(outputDirectory.resolve(nodeId));
-        for (Path file : secretFiles) {
-            Path relativePath = directory.getSecrets().directory().relativize(file);
+        for (var file : secretFiles.entrySet()) {
+            Path relativePath = directory.getSecrets().directory().relativize(file.getKey());
             Path copy = bundle.getSecrets().directory().resolve(relativePath);
             ClusterDirectory.createPrivateDirectories(Objects.requireNonNull(copy.getParent()));
-            SecretGenerator.writeSecret(copy, Files.readString(file));
+            SecretGenerator.writeSecret(copy, file.getValue());
         }
         ClusterConfig config = directory.readConfig();
         if (ArchiveSettings.readSettings(config).url() == null) {

@@ -4,6 +4,7 @@ import static io.gridshed.client.operator.Checks.checkInput;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.collect.Multimap;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.format.InvalidInputException;
@@ -14,7 +15,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -58,7 +58,7 @@ final class AuditCommand implements Callable<Integer> {
         checkInput(
                 expectedHash.matches("[0-9a-f]{64}"), "--newest-hash=" + newestHash + " must be 64 hexadecimal digits");
         checkInput(Files.exists(path), path + " does not exist");
-        List<PublicKey> publicKeys = KeyFiles.readPublicKeys(publicKeyFile, "Ed25519");
+        Multimap<String, PublicKey> publicKeys = KeyFiles.readPublicKeysBySite(publicKeyFile);
         CommandLine commandLine = requireNonNull(spec).commandLine();
         PrintWriter out = commandLine.getOut();
         try {
@@ -75,7 +75,7 @@ final class AuditCommand implements Callable<Integer> {
         }
     }
 
-    private String auditExport(List<PublicKey> publicKeys, String expectedHash, PrintWriter progressOutput)
+    private String auditExport(Multimap<String, PublicKey> publicKeys, String expectedHash, PrintWriter progressOutput)
             throws IOException {
         EventManifest newest =
                 new ExportAudit(new ExportLayout(path), scope, publicKeys, progressOutput).auditExport(expectedHash);
@@ -91,7 +91,7 @@ final class AuditCommand implements Callable<Integer> {
                         newest.missingRegions().isEmpty() ? "" : "; missing regions: " + newest.missingRegions());
     }
 
-    private String auditProof(List<PublicKey> publicKeys, String expectedHash) throws IOException {
+    private String auditProof(Multimap<String, PublicKey> publicKeys, String expectedHash) throws IOException {
         ProofDocument proof;
         ProofDocument.Outcome outcome;
         try {

@@ -1,8 +1,10 @@
 package io.gridshed.cli.results;
 
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
+import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.EventManifest.RegionReference;
@@ -38,7 +40,8 @@ import java.util.stream.Stream;
  * Audits an export with nothing but the public keys and the expected newest hash. The first defect is an {@link
  * AuditFinding}, or an {@link InvalidInputException} for a file that cannot be parsed.
  */
-record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publicKeys, PrintWriter progressOutput) {
+record ExportAudit(
+        ExportLayout layout, ExportScope scope, Multimap<String, PublicKey> publicKeys, PrintWriter progressOutput) {
     /** Returns the newest manifest. */
     EventManifest auditExport(String expectedNewestHash) throws IOException {
         List<Integer> numbers = listVersionNumbers(layout.directory());
@@ -92,14 +95,27 @@ record ExportAudit(ExportLayout layout, ExportScope scope, List<PublicKey> publi
         return newest.manifest();
     }
 
-    /** Checks the signature of a manifest from {@code location}, and parses it. */
+    /** Checks that a manifest from {@code location} is signed by its own site, and parses it. */
     static <M extends Manifest> PublishedManifest<M> authenticateManifest(
-            Object location, SignedManifest signed, List<PublicKey> publicKeys, Class<M> type) {
-        if (publicKeys.stream().noneMatch(signed::verifySignature)) {
+            Object location, SignedManifest signed, Multimap<String, PublicKey> publicKeys, Class<M> type) {
+        List<String> signers = publicKeys.entries().stream()
+                .filter(entry -> signed.verifySignature(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (signers.isEmpty()) {
             throw new AuditFinding(location, "the signature is invalid: the manifest was changed, or has another key");
         }
         try {
-            return ResultEncoding.parseManifest(signed, type);
+            PublishedManifest<M> published = ResultEncoding.parseManifest(signed, type);
+            String site = published.manifest() instanceof RegionalManifest regional
+                    ? regional.region()
+                    : ClusterConfig.CENTER;
+            // All sites of an earlier release shared one key, which has no site.
+            if (!signers.contains(site) && !signers.contains("")) {
+                throw new AuditFinding(
+                        location, "the manifest of site=" + site + " is signed by site=" + signers.getFirst());
+            }
+            return published;
         } catch (InvalidInputException e) {
             throw new AuditFinding(location, String.valueOf(e.getMessage()));
         }

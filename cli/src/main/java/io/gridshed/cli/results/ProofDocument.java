@@ -1,5 +1,6 @@
 package io.gridshed.cli.results;
 
+import com.google.common.collect.Multimap;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.PublishedManifest;
@@ -31,7 +32,7 @@ record ProofDocument(
     }
 
     /** Checks the signatures, the Merkle paths and the computations, and throws an {@link AuditFinding} for a defect. */
-    Outcome auditProof(Object location, List<PublicKey> publicKeys, String expectedHash) {
+    Outcome auditProof(Object location, Multimap<String, PublicKey> publicKeys, String expectedHash) {
         PublishedManifest<EventManifest> event = ExportAudit.authenticateManifest(
                 location + ", event_manifest", eventManifest, publicKeys, EventManifest.class);
         if (!event.hash().equals(expectedHash)) {
@@ -63,7 +64,7 @@ record ProofDocument(
 
     /** Returns the row's region. */
     private static String auditRow(
-            String location, DeviceProof proof, EventManifest event, List<PublicKey> publicKeys) {
+            String location, DeviceProof proof, EventManifest event, Multimap<String, PublicKey> publicKeys) {
         PublishedManifest<RegionalManifest> regional = ExportAudit.authenticateManifest(
                 location + ".manifest", proof.manifest(), publicKeys, RegionalManifest.class);
         if (event.regions().stream().noneMatch(reference -> reference.hash().equals(regional.hash()))) {

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeploymentCommandsTest {
     @TempDir
@@ -76,7 +75,7 @@ class DeploymentCommandsTest {
                             "node-north-2-key.pem",
                             "device-secret",
                             "backup-secret",
-                            "token-secret",
+                            "token-verification-keys",
                             "results-key.pem",
                             "results-public.pem");
         }
@@ -91,9 +90,6 @@ class DeploymentCommandsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Tokens have one symmetric secret, with which every node verifies them",
-            withExceptions = AssertionError.class)
     void givesACellsNodeNoSecretThatIssuesTokens() {
         runCli("cluster bundle --output " + directory.resolve("bundles"));
 

@@ -104,9 +104,13 @@ public final class InProcessCluster implements Closeable {
     }
 
     void startSite(String site, TimeSource timeSource) throws IOException {
+        startSite(site, timeSource, directory);
+    }
+
+    void startSite(String site, TimeSource timeSource, ClusterDirectory bundle) throws IOException {
         Closer closer = Closer.create();
         nodes.put(site, closer);
-        NodeContext context = NodeContext.openContext(directory, site + "-1", timeSource);
+        NodeContext context = NodeContext.openContext(bundle, site + "-1", timeSource);
         closer.register(context::close);
         closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
     }

@@ -283,7 +283,8 @@ class OperatorEndToEndTest {
         assertThat(cluster.runCli("exemption list").out()).doesNotContain(exemptionId);
 
         cluster.runForJson("device rotate-key m/1");
-        byte[] key = new DeviceKeyDeriver(cluster.directory.getSecrets().readDeviceSecret()).deriveKey("m/1", 1);
+        byte[] key = new DeviceKeyDeriver(cluster.directory.getSecrets().readDeviceSecrets())
+                .deriveKey("m/1", DeviceKeyDeriver.MAX_REGION_COUNT + 1);
         Path credentials = workDirectory.resolve("credentials.csv");
         assertThat(cluster.runCli("device credentials m/1 --output", credentials)
                         .exitStatus())
@@ -295,7 +296,7 @@ class OperatorEndToEndTest {
         assertThat(cluster.runForJson("device show m/1 --site south")
                         .get("key_generation")
                         .asInt())
-                .isEqualTo(1);
+                .isEqualTo(DeviceKeyDeriver.MAX_REGION_COUNT + 1);
 
         cluster.runForJson("device remove m/1");
         assertThat(cluster.runForJson("device show m/1").get("enrollment").asText())

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.cli.Main;
 import io.gridshed.client.config.ClusterSecrets;
-import io.gridshed.client.config.KeyFiles;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.operator.KeyStatus;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
+import io.gridshed.server.auth.TokenAuthority;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -42,11 +45,12 @@ class SecretRotationEndToEndTest {
             importDevices("kept", "new");
             cluster.runForJson("device rotate-key rotated");
             assertThat(exportKey("kept")).isEqualTo(keptKey);
-            var newSecret = new DeviceKeyDeriver(
-                    KeyFiles.readSecrets(secrets.getDeviceSecretFile()).getLast());
+            var newSecret = new DeviceKeyDeriver(List.of(
+                    new Secret(new byte[Secret.LENGTH], Secret.Scope.ROOT),
+                    secrets.readDeviceSecrets().getLast()));
             for (String deviceId : List.of("new", "rotated")) {
                 assertThat(exportKey(deviceId))
-                        .isEqualTo(HexFormat.of().formatHex(newSecret.deriveKey(deviceId, 1_000_000)));
+                        .isEqualTo(HexFormat.of().formatHex(newSecret.deriveKey(deviceId, 64_000_000)));
             }
             JsonNode version =
                     cluster.runForJson("results change-method E1 --method average_10 --reason tariff --confirm");
@@ -59,6 +63,34 @@ class SecretRotationEndToEndTest {
             assertThat(cluster.runCli("event list --token-file", earlierToken).exitStatus())
                     .isNotZero();
             cluster.runForJson("event list");
+        }
+    }
+
+    @Test
+    void splitsTheSharedSecretsOfAnEarlierReleaseAndCountsTheirDevices() throws IOException {
+        try (var started = new InProcessCluster(directory.resolve("cluster"))) {
+            cluster = started;
+            ClusterSecrets secrets = cluster.directory.getSecrets();
+            for (Path file : List.of(secrets.getDeviceSecretFile(), secrets.getTokenSecretFile())) {
+                Files.writeString(file, Files.readString(file).replace(" root", ""));
+            }
+            Files.writeString(secrets.getAdministratorTokenFile(), TokenAuthority.issueInitialToken(secrets));
+            changeSecrets(cluster.config.getSiteNames());
+            importDevices("kept", "rotated");
+            String keptKey = exportKey("kept");
+
+            changeSecrets(cluster.config.getSiteNames(), "rotate-all");
+            importDevices("kept", "new");
+            assertThat(cluster.runForJson("secret status")
+                            .get("shared_key_count")
+                            .asInt())
+                    .isEqualTo(2);
+            cluster.runForJson("device rotate-key rotated");
+
+            assertThat(Mappers.JSON.treeToValue(cluster.runForJson("secret status"), KeyStatus.class))
+                    .isEqualTo(new KeyStatus(1, 1, List.of("kept")));
+            assertThat(exportKey("kept")).isEqualTo(keptKey);
+            cluster.runForJson("event list --site south");
         }
     }
 

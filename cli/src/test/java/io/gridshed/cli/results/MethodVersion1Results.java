@@ -106,7 +106,7 @@ final class MethodVersion1Results {
                                 .setPartCount(PAGE_COUNT)
                                 .setManifest(ResultEncoding.signManifest(
                                                 manifest,
-                                                cluster.directory.getSecrets().readResultsKey())
+                                                cluster.directory.getSecrets().readResultsKey(region.name))
                                         .signed()
                                         .toProto())));
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.io.IOException;
@@ -57,6 +58,10 @@ public record ClusterConfig(
                 "reading_interval_s=%s must divide 3600",
                 readingIntervalS);
         checkArgument(regions != null && !regions.isEmpty(), "regions must list at least one region");
+        checkArgument(
+                regions.size() <= DeviceKeyDeriver.MAX_REGION_COUNT,
+                "regions may list at most %s regions",
+                DeviceKeyDeriver.MAX_REGION_COUNT);
         checkArgument(nodes != null, "nodes is required");
         regions = List.copyOf(regions);
         nodes = List.copyOf(nodes);
@@ -84,6 +89,11 @@ public record ClusterConfig(
             List<NodeConfig> nodes,
             Map<String, JsonNode> settings) {
         this(formatVersion, readingIntervalS, regions, nodes, settings, List.of(), 0);
+    }
+
+    /** Returns the region's position, which selects its device secret and so must never change. */
+    public int getRegionIndex(String name) {
+        return regions.indexOf(getRegion(name));
     }
 
     @JsonIgnore

@@ -1,6 +1,9 @@
 package io.gridshed.client.config;
 
-import com.google.common.primitives.Bytes;
+import com.google.common.collect.Lists;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.util.List;
@@ -46,6 +49,11 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("token-secret");
     }
 
+    /** Returns the file that a region's bundle has in place of {@link #getTokenSecretFile}. */
+    public Path getTokenVerificationFile() {
+        return directory.resolve("token-verification-keys");
+    }
+
     /** Returns the file with the first administrator's bearer token. No node needs it. */
     public Path getAdministratorTokenFile() {
         return directory.resolve("admin.token");
@@ -61,8 +69,20 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("archive-credentials.yaml");
     }
 
+    /** Returns the file with the only results key of a bundle, or of a cluster whose secrets are not split yet. */
     public Path getResultsKeyFile() {
         return directory.resolve("results-key.pem");
+    }
+
+    public Path getResultsKeyFile(String site) {
+        return directory.resolve("results-" + site + "-key.pem");
+    }
+
+    /** Returns the file with the key that {@code site} signs with. */
+    public Path findResultsKeyFile(String site) {
+        return Files.exists(getResultsKeyFile(site)) || !Files.exists(getResultsKeyFile())
+                ? getResultsKeyFile(site)
+                : getResultsKeyFile();
     }
 
     /** Returns every key that has signed result manifests, for auditors. They are not secret. */
@@ -70,26 +90,25 @@ public record ClusterSecrets(Path directory) {
         return directory.resolve("results-public.pem");
     }
 
-    /** Returns the files that one node reads. */
-    public List<Path> listNodeFiles(String nodeId) {
-        return List.of(
-                getAuthorityCertificateFile(),
-                getNodeCertificateFile(nodeId),
-                getNodeKeyFile(nodeId),
-                getDeviceSecretFile(),
-                getTokenSecretFile(),
-                getResultsKeyFile(),
-                getResultsPublicKeyFile());
+    /** Reads the secrets from which the center derives every device's key, oldest first. */
+    public List<Secret> readDeviceSecrets() {
+        return KeyFiles.readSecrets(getDeviceSecretFile());
     }
 
-    /** Reads the secrets from which device keys are derived, concatenated, oldest first. */
-    public byte[] readDeviceSecret() {
-        return Bytes.concat(KeyFiles.readSecrets(getDeviceSecretFile()).toArray(byte[][]::new));
+    /** Reads the secrets from which {@code region} derives the keys that were issued for it. */
+    public List<Secret> readDeviceSecrets(ClusterConfig config, String region) {
+        return KeyFiles.readSecrets(getDeviceSecretFile(), DeviceKeyDeriver.getHolder(config.getRegionIndex(region)));
     }
 
     /** Reads the secrets that authenticate bearer tokens, oldest first. */
-    public List<byte[]> readTokenSecrets() {
-        return KeyFiles.readSecrets(getTokenSecretFile());
+    public List<Secret> readTokenSecrets() {
+        return KeyFiles.readSecrets(
+                Files.exists(getTokenVerificationFile()) ? getTokenVerificationFile() : getTokenSecretFile());
+    }
+
+    /** Reads the secrets of one site's archive, oldest first. */
+    public List<byte[]> readArchiveSecrets(String site) {
+        return Lists.transform(KeyFiles.readSecrets(getBackupSecretFile(), site), Secret::bytes);
     }
 
     public String readAdministratorToken() {
@@ -97,7 +116,7 @@ public record ClusterSecrets(Path directory) {
     }
 
     /** Reads the Ed25519 key that signs result manifests. */
-    public PrivateKey readResultsKey() {
-        return KeyFiles.readPrivateKey(getResultsKeyFile(), "Ed25519");
+    public PrivateKey readResultsKey(String site) {
+        return KeyFiles.readPrivateKey(findResultsKeyFile(site), "Ed25519");
     }
 }

@@ -1,6 +1,9 @@
 package io.gridshed.client.config;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.protocol.credential.Secret;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
@@ -19,6 +22,9 @@ import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import okhttp3.tls.HandshakeCertificates;
@@ -29,6 +35,10 @@ import org.bouncycastle.util.io.pem.PemReader;
 public final class KeyFiles {
     /** The key algorithm of the certificate authority and of the nodes. */
     public static final String TLS_KEY_ALGORITHM = "EC";
+
+    private static final Pattern SECRET_LINE =
+            Pattern.compile("(?<bytes>\\p{XDigit}{64})(?: (?<root>root)| for (?<holder>\\S+))?");
+    private static final Pattern SITE_LINE = Pattern.compile("site: (\\S+)");
 
     private KeyFiles() {}
 
@@ -43,26 +53,66 @@ public final class KeyFiles {
     public static PrivateKey readPrivateKey(Path file, String algorithm) {
         try {
             return KeyFactory.getInstance(algorithm)
-                    .generatePrivate(new PKCS8EncodedKeySpec(readPemBlocks(file).getFirst()));
+                    .generatePrivate(new PKCS8EncodedKeySpec(
+                            parsePemBlocks(readText(file)).getFirst()));
         } catch (IOException | GeneralSecurityException e) {
             throw describeFailure(file, e);
         }
     }
 
-    /** Reads the secrets in {@code file}: one per line, in hexadecimal, oldest first. */
-    public static List<byte[]> readSecrets(Path file) {
-        List<String> lines = readText(file).lines().toList();
-        if (lines.isEmpty() || !lines.stream().allMatch(line -> line.matches("\\p{XDigit}{64}"))) {
-            throw new InvalidInputException(file + ": each line must have 64 hexadecimal digits");
+    /** Reads the secrets in {@code file}, oldest first. A line is {@code HEX}, {@code HEX root} or {@code HEX for HOLDER}. */
+    public static List<Secret> readSecrets(Path file) {
+        List<Secret> secrets = new ArrayList<>();
+        for (String line : readText(file).split("\\R", -1)) {
+            Matcher match = SECRET_LINE.matcher(line.strip());
+            if (!match.matches()) {
+                throw new InvalidInputException(
+                        "%s, line %d: expected 64 hexadecimal digits, and optionally 'root' or 'for HOLDER'"
+                                .formatted(file, secrets.size() + 1));
+            }
+            byte[] bytes = HexFormat.of().parseHex(match.group("bytes"));
+            secrets.add(
+                    match.group("holder") != null
+                            ? new Secret(bytes, Secret.Scope.DERIVED, match.group("holder"))
+                            : new Secret(bytes, match.group("root") == null ? Secret.Scope.SHARED : Secret.Scope.ROOT));
         }
-        return lines.stream().map(HexFormat.of()::parseHex).toList();
+        return secrets;
     }
 
-    public static List<PublicKey> readPublicKeys(Path file, String algorithm) {
+    /** Reads what {@code holder} may know of the secrets in {@code file}. */
+    public static List<Secret> readSecrets(Path file, String holder) {
+        List<Secret> secrets = readSecrets(file);
+        if (!secrets.stream().allMatch(secret -> secret.isUsableBy(holder))) {
+            throw new InvalidInputException("%s is for holder=%s, not for %s"
+                    .formatted(file, secrets.getLast().holder(), holder));
+        }
+        return secrets.stream().map(secret -> secret.deriveSecret(holder)).toList();
+    }
+
+    /** The inverse of {@link #readSecrets(Path)}. */
+    public static String formatSecrets(List<Secret> secrets) {
+        return secrets.stream()
+                .map(secret -> HexFormat.of().formatHex(secret.bytes())
+                        + switch (secret.scope()) {
+                            case SHARED -> "\n";
+                            case ROOT -> " root\n";
+                            case DERIVED -> " for " + secret.holder() + "\n";
+                        })
+                .collect(Collectors.joining());
+    }
+
+    /** Reads Ed25519 public keys by the site in the preceding line {@code site: NAME}. Earlier keys have the site "". */
+    public static ListMultimap<String, PublicKey> readPublicKeysBySite(Path file) {
+        ListMultimap<String, PublicKey> keys = ArrayListMultimap.create();
         try {
-            List<PublicKey> keys = new ArrayList<>();
-            for (byte[] encoding : readPemBlocks(file)) {
-                keys.add(KeyFactory.getInstance(algorithm).generatePublic(new X509EncodedKeySpec(encoding)));
+            for (String section : readText(file).split("(?m)^(?=site: )", -1)) {
+                Matcher site = SITE_LINE.matcher(section);
+                String siteName = site.find() ? site.group(1) : "";
+                for (byte[] encoding : parsePemBlocks(section)) {
+                    keys.put(
+                            siteName,
+                            KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(encoding)));
+                }
             }
             return keys;
         } catch (IOException | GeneralSecurityException e) {
@@ -122,9 +172,9 @@ public final class KeyFiles {
         return store;
     }
 
-    private static List<byte[]> readPemBlocks(Path file) throws IOException {
+    private static List<byte[]> parsePemBlocks(String text) throws IOException {
         List<byte[]> blocks = new ArrayList<>();
-        try (var reader = new PemReader(new StringReader(readText(file)))) {
+        try (var reader = new PemReader(new StringReader(text))) {
             for (PemObject block = reader.readPemObject(); block != null; block = reader.readPemObject()) {
                 blocks.add(block.getContent());
             }

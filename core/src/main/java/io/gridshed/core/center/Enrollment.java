@@ -1,5 +1,7 @@
 package io.gridshed.core.center;
 
+import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -86,7 +88,9 @@ final class Enrollment {
             }
             earlierRecords.put(index, earlier);
             directory.updateAttributes(index, merged);
-            if (finalRegion.isEmpty() && directory.getKeyGeneration(index) < batch.getMinKeyGeneration()) {
+            if (finalRegion.isEmpty()
+                    && directory.getKeyGeneration(index) / MAX_REGION_COUNT
+                            < batch.getMinKeyGeneration() / MAX_REGION_COUNT) {
                 // No request can rotate a removed device's key, whose secret may have leaked.
                 directory.incrementKeyGeneration(index, batch.getMinKeyGeneration());
             }
@@ -117,7 +121,15 @@ final class Enrollment {
         Map<String, List<String>> idsByRegion = transfers.groupByRegion(deviceIds);
         idsByRegion.forEach((region, regionIds) -> {
             RoaringBitmap indexes = directory.findDevices(regionIds);
-            indexes.stream().forEach(index -> directory.incrementKeyGeneration(index, request.getMinKeyGeneration()));
+            int regionIndex = request.getRegionsList().indexOf(region);
+            for (int index : indexes) {
+                int nextGeneration = (directory.getKeyGeneration(index) / MAX_REGION_COUNT + 1) * MAX_REGION_COUNT;
+                directory.incrementKeyGeneration(
+                        index,
+                        regionIndex < 0
+                                ? request.getMinKeyGeneration()
+                                : Math.max(request.getMinKeyGeneration(), nextGeneration) + regionIndex);
+            }
             outbox.addEnrollment(region, requestId, indexes);
         });
         return Decisions.acceptForRegions(Sets.union(

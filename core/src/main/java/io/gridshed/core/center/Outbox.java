@@ -278,7 +278,7 @@ public final class Outbox {
                 .map(TransferRecord::getDevice);
     }
 
-    static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
+    public static List<DeviceRecord> listCommittedRecords(OutboxItem item) {
         return parseMessage(EnrollDevices.parser(), item.getCommittedRecords().toByteArray(), "committed_records")
                 .getDevicesList();
     }

@@ -37,5 +37,11 @@ public enum DeviceField {
     CONNECTOR,
     VENDOR_GROUP,
     /** The ordinal of the {@link ExpiryEnforcer}. */
-    EXPIRY_ENFORCER
+    EXPIRY_ENFORCER,
+    /** This and the next four hold {@link DeliveredKeys}: 1 plus the key's generation, or 0, and the key. */
+    DELIVERED_KEY_GENERATION,
+    DELIVERED_KEY_WORD_0,
+    DELIVERED_KEY_WORD_1,
+    DELIVERED_KEY_WORD_2,
+    DELIVERED_KEY_WORD_3
 }

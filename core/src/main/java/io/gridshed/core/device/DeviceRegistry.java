@@ -7,6 +7,7 @@ import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -104,6 +105,9 @@ public interface DeviceRegistry {
     ExpiryEnforcer getExpiryEnforcer(int deviceIndex);
 
     int getKeyGeneration(int deviceIndex);
+
+    /** Returns the device's key if it is among the {@link DeliveredKeys}, and {@code keyGeneration} is the present one. */
+    byte @Nullable [] findDeliveredKey(int deviceIndex, int keyGeneration);
 
     /** Returns the highest opt-out counter committed for the device, or 0. */
     int getOptOutCounter(int deviceIndex);

@@ -11,6 +11,7 @@ import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads whichever {@link DeviceTable} is current, so that callers may keep it across a snapshot restore. */
@@ -168,6 +169,11 @@ public final class DeviceTableView implements DeviceRegistry {
     @Override
     public ExpiryEnforcer getExpiryEnforcer(int deviceIndex) {
         return ExpiryEnforcer.ALL.get(getValue(DeviceField.EXPIRY_ENFORCER, deviceIndex));
+    }
+
+    @Override
+    public byte @Nullable [] findDeliveredKey(int deviceIndex, int keyGeneration) {
+        return new DeliveredKeys(table.get()).findKey(deviceIndex, keyGeneration);
     }
 
     @Override

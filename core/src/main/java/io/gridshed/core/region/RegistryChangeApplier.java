@@ -1,5 +1,6 @@
 package io.gridshed.core.region;
 
+import io.gridshed.core.device.DeliveredKeys;
 import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
@@ -30,10 +31,11 @@ final class RegistryChangeApplier {
                     Rejection.REJECTION_OUT_OF_ORDER,
                     "previous_sequence=" + change.getPreviousSequence() + " is not applied");
         }
-        return (change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change))
-                .toBuilder()
-                        .setLastLocalActionSequence(data.auditLog.getLastSequence())
-                        .build();
+        ControlResult result = change.hasBatch() ? applyBatch(change.getBatch()) : applyOnce(change);
+        change.getDeviceKeysList().forEach(new DeliveredKeys(data.devices)::putKey);
+        return result.toBuilder()
+                .setLastLocalActionSequence(data.auditLog.getLastSequence())
+                .build();
     }
 
     private ControlResult applyBatch(RegistryBatch batch) {

@@ -6,6 +6,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.gateway.shard.BacklogWorker;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.ControlReplica;
+import io.gridshed.gateway.shard.DeviceKeys;
 import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
@@ -16,7 +17,7 @@ import io.gridshed.gateway.shard.WorkerGroup;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
-import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.session.BacklogEndpoint;
 import io.gridshed.protocol.session.DatagramHeader;
 import io.gridshed.protocol.session.DatagramHeader.Kind;
@@ -56,7 +57,7 @@ public final class CoapBinding {
      */
     public CoapBinding(
             GatewayCore core,
-            byte[] deviceSecret,
+            List<Secret> deviceSecrets,
             RandomGenerator random,
             IntFunction<DatagramOutput> shardOutputs,
             IntFunction<DatagramOutput> backlogOutputs) {
@@ -76,7 +77,7 @@ public final class CoapBinding {
                     counters,
                     control.getState(),
                     secret,
-                    createKeySource(registry, deviceSecret),
+                    createKeySource(registry, deviceSecrets),
                     random,
                     shardOutputs.apply(shards.size())));
         }
@@ -86,7 +87,7 @@ public final class CoapBinding {
                     clock,
                     counters,
                     registry,
-                    new BacklogEndpoint(secret, createKeySource(registry, deviceSecret)),
+                    new BacklogEndpoint(secret, createKeySource(registry, deviceSecrets)),
                     backlogOutputs.apply(backlogWorkers.size())));
         }
     }
@@ -183,11 +184,10 @@ public final class CoapBinding {
         return deviceIndex == DeviceIdTable.NOT_FOUND ? 0 : shardGroup.layout().getShardIndex(deviceIndex);
     }
 
-    private static DeviceKeySource createKeySource(DeviceRegistry registry, byte[] deviceSecret) {
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        return deviceIndex ->
-                deviceIndex < registry.getDeviceCount() && deriver.hasSecret(registry.getKeyGeneration(deviceIndex))
-                        ? deriver.deriveKey(registry.getDeviceId(deviceIndex), registry.getKeyGeneration(deviceIndex))
-                        : null;
+    private static DeviceKeySource createKeySource(DeviceRegistry registry, List<Secret> deviceSecrets) {
+        var keys = new DeviceKeys(registry, deviceSecrets);
+        return deviceIndex -> deviceIndex < registry.getDeviceCount()
+                ? keys.findKey(deviceIndex, registry.getKeyGeneration(deviceIndex))
+                : null;
     }
 }

@@ -14,6 +14,7 @@ import io.gridshed.gateway.shard.GatewayClock;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.Worker;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.rpc.ConnectorIdentity;
 import java.time.Duration;
 import java.util.List;
@@ -53,12 +54,15 @@ public final class ConnectorHub implements Worker {
 
     /** @param getNodes returns the present nodes of all sites */
     public ConnectorHub(
-            GatewayCore core, byte[] deviceSecret, RegisterStore registers, Supplier<List<NodeConfig>> getNodes) {
+            GatewayCore core,
+            List<Secret> deviceSecrets,
+            RegisterStore registers,
+            Supplier<List<NodeConfig>> getNodes) {
         control = core.getControl();
         barriers = core.getBarriers();
         clock = core.getClock();
         counters = core.getCounters();
-        requests = new RequestHandler(core, deviceSecret, registers);
+        requests = new RequestHandler(core, deviceSecrets, registers);
         this.getNodes = getNodes;
     }
 

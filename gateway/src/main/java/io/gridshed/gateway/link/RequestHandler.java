@@ -17,6 +17,8 @@ import io.gridshed.gateway.shard.DeviceIdentity;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
+import io.gridshed.protocol.credential.Secret;
+import java.util.List;
 import java.util.Queue;
 import org.jctools.queues.MpscChunkedArrayQueue;
 
@@ -41,12 +43,12 @@ final class RequestHandler {
 
     private final Queue<DeferredRequest> deferredRequests = new MpscChunkedArrayQueue<>(1024, MAX_DEFERRED_COUNT);
 
-    RequestHandler(GatewayCore core, byte[] deviceSecret, RegisterStore registers) {
+    RequestHandler(GatewayCore core, List<Secret> deviceSecrets, RegisterStore registers) {
         state = core.getControl().getState();
         registry = core.getRegistry();
         barriers = core.getBarriers();
         counters = core.getCounters();
-        authenticator = new DeviceAuthenticator(state, deviceSecret);
+        authenticator = new DeviceAuthenticator(state, deviceSecrets);
         shardRequests = new ShardRequests(core);
         this.registers = registers;
     }

@@ -12,10 +12,12 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.GatewayShard;
 import io.gridshed.gateway.shard.Responder;
 import io.gridshed.gateway.shard.WorkerGroup;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.mqtt.Downlink;
 import io.gridshed.protocol.mqtt.Uplink;
 import io.gridshed.protocol.payload.PayloadReader;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an MQTT port from the node's own gateway core. */
@@ -27,13 +29,13 @@ public final class CoreBackend implements MqttBackend {
     private final DeviceRegistry registry;
     private final DeviceAuthenticator authenticator;
 
-    public CoreBackend(GatewayCore core, byte[] deviceSecret) {
+    public CoreBackend(GatewayCore core, List<Secret> deviceSecrets) {
         shards = core.getShards();
         backlogWorkers = core.getBacklogWorkers();
         barriers = core.getBarriers();
         clock = core.getClock();
         registry = core.getRegistry();
-        authenticator = new DeviceAuthenticator(core.getControl().getState(), deviceSecret);
+        authenticator = new DeviceAuthenticator(core.getControl().getState(), deviceSecrets);
     }
 
     @Override

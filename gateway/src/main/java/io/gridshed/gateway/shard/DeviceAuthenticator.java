@@ -3,26 +3,21 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.RegionState;
-import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.mqtt.MqttBinding;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks passwords against this node's registry, which only a read barrier proves current. Thread-safe. */
 public final class DeviceAuthenticator {
-    /** The key generations per secret that are tried for a device of another region. Each costs one HMAC. */
-    private static final int TESTED_GENERATION_COUNT = 64;
-
-    /** After a restore of the center, epochs and key generations derive from the clock, so too many generations are possible. */
-    private static final long MIN_RESTORED_EPOCH = 1L << 40;
-
     private final RegionState state;
     private final DeviceRegistry registry;
-    private final byte[] deviceSecret;
+    private final List<Secret> deviceSecrets;
 
-    public DeviceAuthenticator(RegionState state, byte[] deviceSecret) {
+    public DeviceAuthenticator(RegionState state, List<Secret> deviceSecrets) {
         this.state = state;
         registry = state.getRegistry();
-        this.deviceSecret = deviceSecret;
+        this.deviceSecrets = deviceSecrets;
     }
 
     /** Returns null if the registry lacks these credentials. */
@@ -32,37 +27,26 @@ public final class DeviceAuthenticator {
             return null;
         }
         int keyGeneration = registry.getKeyGeneration(deviceIndex);
-        var deriver = new DeviceKeyDeriver(deviceSecret);
-        return deriver.hasSecret(keyGeneration)
-                        && MqttBinding.isPasswordValid(deriver.deriveKey(deviceId, keyGeneration), password)
+        byte[] key = new DeviceKeys(registry, deviceSecrets).findKey(deviceIndex, keyGeneration);
+        return key != null && MqttBinding.isPasswordValid(key, password)
                 ? new DeviceIdentity(deviceId, deviceIndex, keyGeneration)
                 : null;
     }
 
     /**
      * Returns whether this node may lack the device or its secret for now: before and during a rebuild, in a secret's
-     * rotation, and in a move, whose redirect precedes the adoption.
+     * rotation, and in a move, whose redirect precedes the adoption. A region cannot check the key of a device that it
+     * does not own.
      */
     public boolean mayBecomeValid(String deviceId, byte[] password) {
         if (deviceId.isEmpty() || password.length == 0) {
             return false;
         }
-        if (!state.isDispatchEnabled()) {
-            return true;
-        }
-        var deriver = new DeviceKeyDeriver(deviceSecret);
         int deviceIndex = registry.findDeviceIndex(deviceId);
-        boolean isKnown = deviceIndex != DeviceIdTable.NOT_FOUND;
-        // A device that returns to this region may have had its key rotated elsewhere.
-        int minGeneration = isKnown ? registry.getKeyGeneration(deviceIndex) : 0;
-        if (!deriver.hasSecret(minGeneration)) {
-            return true;
-        }
-        return (!isKnown || !registry.isOwned(deviceIndex))
-                && (state.getEpoch() >= MIN_RESTORED_EPOCH
-                        || deriver.streamFirstGenerations(TESTED_GENERATION_COUNT)
-                                .filter(generation -> generation >= minGeneration)
-                                .anyMatch(generation -> MqttBinding.isPasswordValid(
-                                        deriver.deriveKey(deviceId, generation), password)));
+        return !state.isDispatchEnabled()
+                || deviceIndex == DeviceIdTable.NOT_FOUND
+                || !registry.isOwned(deviceIndex)
+                || new DeviceKeys(registry, deviceSecrets).findKey(deviceIndex, registry.getKeyGeneration(deviceIndex))
+                        == null;
     }
 }

@@ -8,6 +8,7 @@ import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.BatchSocket;
 import io.gridshed.gateway.socket.DatagramInput;
+import io.gridshed.protocol.credential.Secret;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,10 +25,10 @@ public final class UdpTransport implements AutoCloseable {
     private final List<WorkerThread> shardThreads;
     private final List<WorkerThread> backlogThreads;
 
-    private UdpTransport(GatewayCore core, byte[] deviceSecret, UdpPorts ports, StartupRequests requests) {
+    private UdpTransport(GatewayCore core, List<Secret> deviceSecrets, UdpPorts ports, StartupRequests requests) {
         this.ports = ports;
         binding = new CoapBinding(
-                core, deviceSecret, new SecureRandom(), ports.deviceSockets()::get, ports.backlogSockets()::get);
+                core, deviceSecrets, new SecureRandom(), ports.deviceSockets()::get, ports.backlogSockets()::get);
         shardThreads = createThreads(
                 core,
                 "gateway-shard-",
@@ -43,7 +44,7 @@ public final class UdpTransport implements AutoCloseable {
     }
 
     /** Starts driving the workers of {@code core}, which other transports rely on too. It takes over the sockets of {@code listener}. */
-    public static UdpTransport startTransport(GatewayCore core, byte[] deviceSecret, StartupListener listener) {
+    public static UdpTransport startTransport(GatewayCore core, List<Secret> deviceSecrets, StartupListener listener) {
         UdpPorts ports = listener.transferPorts();
         int bufferBytes = ports.deviceSockets().getFirst().getReceiveBufferBytes();
         if (bufferBytes < BatchSocket.REQUESTED_BUFFER_BYTES) {
@@ -52,7 +53,7 @@ public final class UdpTransport implements AutoCloseable {
                     bufferBytes,
                     BatchSocket.REQUESTED_BUFFER_BYTES);
         }
-        var transport = new UdpTransport(core, deviceSecret, ports, listener.getRequests());
+        var transport = new UdpTransport(core, deviceSecrets, ports, listener.getRequests());
         transport.shardThreads.forEach(thread -> core.addWakeListener(thread::wakeThread));
         transport.shardThreads.forEach(WorkerThread::startThread);
         transport.backlogThreads.forEach(WorkerThread::startThread);

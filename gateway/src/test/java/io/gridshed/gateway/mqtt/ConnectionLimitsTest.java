@@ -41,7 +41,7 @@ class ConnectionLimitsTest {
                 .addLast(new LoginHandler(
                         new ConnectionContext(
                                 new ConnectionTable(),
-                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecret()),
+                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecrets()),
                                 gateway.getCore().getSettings(),
                                 gateway.getCore().getCounters()),
                         budget,

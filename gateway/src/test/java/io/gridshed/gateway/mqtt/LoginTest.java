@@ -157,18 +157,19 @@ class LoginTest {
 
     @Test
     void refusesNoKeyOfThisDeploymentAsWrongBeforeItsDeviceArrives() {
-        byte[] key = new DeviceKeyDeriver(gateway.getDeviceSecret()).deriveKey("arriving", 2);
+        byte[] key = new DeviceKeyDeriver(gateway.getDeviceSecrets()).deriveKey("arriving", 2);
 
         assertThat(readReturnCode(logIn(createCredentials("arriving", key), MAX_PACKET_LENGTH)))
                 .isEqualTo(CONNECTION_REFUSED_SERVER_UNAVAILABLE_5);
-        assertThat(readReturnCode(logIn(createCredentials("unknown", key), MAX_PACKET_LENGTH)))
+        assertThat(readReturnCode(
+                        logIn(createCredentials(gateway.getCredentials().deviceId(), key), MAX_PACKET_LENGTH)))
                 .isEqualTo(CONNECTION_REFUSED_BAD_USERNAME_OR_PASSWORD);
     }
 
     @Test
     void refusesNoKeyOfAnArrivingDeviceThatWasRotatedAfterARestoreOfTheCenter() {
         long restoreMillis = 1_800_000_000_000L;
-        var deriver = new DeviceKeyDeriver(gateway.getDeviceSecret());
+        var deriver = new DeviceKeyDeriver(gateway.getDeviceSecrets());
         byte[] key = deriver.deriveKey("arriving", deriver.getMinGenerationAfterRestore(restoreMillis));
         DeviceCredentials revoked = gateway.getCredentials();
         gateway.raiseEpoch(restoreMillis);
@@ -198,7 +199,7 @@ class LoginTest {
                 new LoginHandler(
                         new ConnectionContext(
                                 table,
-                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecret()),
+                                new CoreBackend(gateway.getCore(), gateway.getDeviceSecrets()),
                                 gateway.getCore().getSettings(),
                                 gateway.getCore().getCounters()),
                         budget,

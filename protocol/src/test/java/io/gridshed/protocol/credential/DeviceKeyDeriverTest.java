@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.gridshed.protocol.RandomMessages;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DeviceKeyDeriverTest {
-    private final DeviceKeyDeriver deriver = new DeviceKeyDeriver(new byte[32]);
+    private final DeviceKeyDeriver deriver =
+            new DeviceKeyDeriver(List.of(new Secret(new byte[Secret.LENGTH], Secret.Scope.SHARED)));
 
     /** A change of this value would lock out every installed device. */
     @Test
@@ -23,7 +25,9 @@ class DeviceKeyDeriverTest {
                                 deriver.deriveKey("d1", 1),
                                 deriver.deriveKey("d2", 1),
                                 deriver.deriveKey("d1", 2),
-                                new DeviceKeyDeriver(new RandomMessages(1).drawBytes(32)).deriveKey("d1", 1))
+                                new DeviceKeyDeriver(List.of(
+                                                new Secret(new RandomMessages(1).drawBytes(32), Secret.Scope.SHARED)))
+                                        .deriveKey("d1", 1))
                         .map(HexFormat.of()::formatHex))
                 .doesNotHaveDuplicates();
     }
@@ -31,7 +35,7 @@ class DeviceKeyDeriverTest {
     @Test
     void refusesShortSecret() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new DeviceKeyDeriver(new byte[16]))
+                .isThrownBy(() -> new Secret(new byte[16], Secret.Scope.ROOT))
                 .withMessageContaining("length=16");
     }
 }

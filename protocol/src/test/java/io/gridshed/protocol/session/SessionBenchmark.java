@@ -3,6 +3,7 @@ package io.gridshed.protocol.session;
 import com.sun.management.ThreadMXBean;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;
 import io.gridshed.protocol.message.Command;
@@ -16,6 +17,7 @@ import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.wire.ByteWriter;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -43,7 +45,8 @@ public final class SessionBenchmark {
             NOW_MILLIS + 10_000);
     private static final SyncReply REPLY = new SyncReply.Current(NOW_MILLIS, COMMAND, UploadCredit.NONE, null);
 
-    private final DeviceKeyDeriver keys = new DeviceKeyDeriver(new byte[32]);
+    private final DeviceKeyDeriver keys =
+            new DeviceKeyDeriver(List.of(new Secret(new byte[Secret.LENGTH], Secret.Scope.SHARED)));
     private final DeviceEndpoint device = new DeviceEndpoint();
     private final DatagramHeader header = new DatagramHeader();
     private final NodeEndpoint node = new NodeEndpoint(

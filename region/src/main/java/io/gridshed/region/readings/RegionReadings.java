@@ -2,7 +2,6 @@ package io.gridshed.region.readings;
 
 import io.gridshed.archive.FileArchive;
 import io.gridshed.archive.ObjectStore;
-import io.gridshed.client.config.KeyFiles;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
@@ -69,7 +68,7 @@ public final class RegionReadings implements AutoCloseable {
         var segments = new ArchivedSegments(
                 new FileArchive(
                         archiveStore,
-                        KeyFiles.readSecrets(context.secrets().getBackupSecretFile()),
+                        context.secrets().readArchiveSecrets(context.node().site()),
                         context.node().site()),
                 grid);
         stateMachine = new ReadingsStateMachine(grid, store, results, pins, segments::fillBlock);

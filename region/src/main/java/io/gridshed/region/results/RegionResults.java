@@ -36,7 +36,7 @@ public final class RegionResults implements AutoCloseable {
                 context.runtime(),
                 context.getRegion(),
                 settings,
-                context.secrets().readResultsKey(),
+                context.secrets().readResultsKey(context.node().site()),
                 control,
                 source,
                 log,

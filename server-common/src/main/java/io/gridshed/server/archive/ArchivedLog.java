@@ -6,7 +6,6 @@ import io.gridshed.archive.Archiver;
 import io.gridshed.archive.LogArchive;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.archive.RecordingStateMachine;
-import io.gridshed.client.config.KeyFiles;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.LeadershipListener;
@@ -69,7 +68,8 @@ public final class ArchivedLog implements ReplicatedLog {
         if (!context.node().isVoter()) {
             return startReplica.apply(stateMachine);
         }
-        List<byte[]> secrets = KeyFiles.readSecrets(context.secrets().getBackupSecretFile());
+        List<byte[]> secrets =
+                context.secrets().readArchiveSecrets(context.node().site());
         ObjectStore store = context.runtime().openArchiveStore(context);
         var archive = new LogArchive(store, secrets, context.node().site(), kind.getLogName());
         Ticker ticker = new Ticker() {

@@ -8,7 +8,6 @@ import io.gridshed.archive.proto.ArchiveHead;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
-import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.operator.ArchiveStatus;
 import io.gridshed.core.time.TimeSource;
 import io.gridshed.server.http.Route;
@@ -30,7 +29,7 @@ public record ClusterArchive(ObjectStore store, ClusterConfig config, ClusterSec
     }
 
     public LogArchive openLog(String site, LogKind log) {
-        return new LogArchive(store, KeyFiles.readSecrets(secrets.getBackupSecretFile()), site, log.getLogName());
+        return new LogArchive(store, secrets.readArchiveSecrets(site), site, log.getLogName());
     }
 
     /** @param verifiesObjects whether to read and authenticate every object that a restore needs */

@@ -9,6 +9,7 @@ import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.rpc.ConnectorIdentity;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -57,7 +58,7 @@ public final class SecretGenerator {
 
     private SecretGenerator() {}
 
-    /** Writes the certificate authority, a certificate per node, the device, token and backup secrets, and the results key. */
+    /** Writes the certificate authority, a certificate per node, the device, token and backup secrets, and the results keys. */
     public static void generateSecrets(ClusterSecrets secrets, ClusterConfig config, Instant now) throws IOException {
         ClusterDirectory.createPrivateDirectories(secrets.directory());
         try {
@@ -65,10 +66,9 @@ public final class SecretGenerator {
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot generate the cluster's keys", e);
         }
-        addResultsKey(secrets);
-        addRandomSecret(secrets.getDeviceSecretFile());
-        addRandomSecret(secrets.getTokenSecretFile());
-        addRandomSecret(secrets.getBackupSecretFile());
+        addRootSecret(secrets.getDeviceSecretFile());
+        addRootSecret(secrets.getTokenSecretFile());
+        addRootSecret(secrets.getBackupSecretFile());
         for (NodeConfig node : config.nodes()) {
             issueNodeCertificate(secrets, node, now);
         }
@@ -79,24 +79,31 @@ public final class SecretGenerator {
         }
     }
 
-    /** Replaces the key that signs results. Earlier public keys stay, for the versions that they signed. */
-    public static void addResultsKey(ClusterSecrets secrets) throws IOException {
+    /** Replaces the keys with which {@code sites} sign results. Earlier public keys stay, for the versions that they signed. */
+    public static void addResultsKeys(ClusterSecrets secrets, List<String> sites) throws IOException {
         try {
-            KeyPair keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
-            appendSecret(
-                    secrets.getResultsPublicKeyFile(),
-                    formatPem("PUBLIC KEY", keyPair.getPublic().getEncoded()));
-            writePrivateKey(secrets.getResultsKeyFile(), keyPair.getPrivate());
+            for (String site : sites) {
+                KeyPair keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+                appendSecret(
+                        secrets.getResultsPublicKeyFile(),
+                        "site: " + site + "\n"
+                                + formatPem("PUBLIC KEY", keyPair.getPublic().getEncoded()));
+                writePrivateKey(secrets.getResultsKeyFile(site), keyPair.getPrivate());
+            }
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Cannot generate a results key", e);
         }
     }
 
     /** Appends a new secret to {@code file}, which need not exist. */
-    public static void addRandomSecret(Path file) throws IOException {
-        byte[] secret = new byte[32];
-        RANDOM.nextBytes(secret);
-        appendSecret(file, HexFormat.of().formatHex(secret) + "\n");
+    public static void addRootSecret(Path file) throws IOException {
+        appendSecret(file, KeyFiles.formatSecrets(List.of(createRootSecret())));
+    }
+
+    private static Secret createRootSecret() {
+        byte[] bytes = new byte[Secret.LENGTH];
+        RANDOM.nextBytes(bytes);
+        return new Secret(bytes, Secret.Scope.ROOT);
     }
 
     /** Creates the authority that signs from now on. The present one stays trusted until it is retired. */
@@ -132,8 +139,11 @@ public final class SecretGenerator {
         }
     }
 
-    /** Writes a new key and certificate for {@code node}, replacing any earlier ones. */
+    /** Writes a new key and certificate for {@code node}, and its site's results key unless it has one. */
     public static void issueNodeCertificate(ClusterSecrets secrets, NodeConfig node, Instant now) throws IOException {
+        if (!Files.exists(secrets.findResultsKeyFile(node.site()))) {
+            addResultsKeys(secrets, List.of(node.site()));
+        }
         issueCertificate(
                 secrets,
                 new X500Principal("CN=" + node.id()),
@@ -156,7 +166,9 @@ public final class SecretGenerator {
                 secrets.getConnectorKeyFile(process.id()),
                 now);
         if (!Files.exists(secrets.getConnectorSecretFile(connectorName))) {
-            addRandomSecret(secrets.getConnectorSecretFile(connectorName));
+            writeSecret(
+                    secrets.getConnectorSecretFile(connectorName),
+                    HexFormat.of().formatHex(createRootSecret().bytes()) + "\n");
         }
     }
 

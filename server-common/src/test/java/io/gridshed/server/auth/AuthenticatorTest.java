@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.client.auth.Principal;
 import io.gridshed.client.auth.Role;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.server.node.SystemTimeSource;
 import java.time.Instant;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {
     private final TokenAuthority authority =
-            new TokenAuthority(List.of("a".repeat(32).getBytes(UTF_8)));
+            new TokenAuthority(List.of(new Secret("a".repeat(32).getBytes(UTF_8), Secret.Scope.ROOT)));
     private final Authenticator authenticator =
             new Authenticator(authority, SystemTimeSource.INSTANCE, "revoked"::equals);
     private final Principal viewer =
@@ -37,7 +38,8 @@ class AuthenticatorTest {
     @Test
     void rejectsATokenOfAnotherCluster() {
         assertThat(authenticator.authenticateToken(
-                        new TokenAuthority(List.of("b".repeat(32).getBytes(UTF_8))).issueToken(viewer)))
+                        new TokenAuthority(List.of(new Secret("b".repeat(32).getBytes(UTF_8), Secret.Scope.ROOT)))
+                                .issueToken(viewer)))
                 .isEmpty();
     }
 

@@ -43,10 +43,11 @@ class ClusterConfigTest {
                     .allSatisfy(file -> assertThat(Files.getPosixFilePermissions(file))
                             .isEqualTo(PosixFilePermissions.fromString("rw-------")));
         }
-        byte[] deviceSecret = directory.getSecrets().readDeviceSecret();
+        byte[] deviceSecret =
+                directory.getSecrets().readDeviceSecrets().getLast().bytes();
         assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory, CONFIG))
                 .hasMessageContaining("already exists");
-        assertThat(directory.getSecrets().readDeviceSecret()).isEqualTo(deviceSecret);
+        assertThat(directory.getSecrets().readDeviceSecrets().getLast().bytes()).isEqualTo(deviceSecret);
     }
 
     @Test

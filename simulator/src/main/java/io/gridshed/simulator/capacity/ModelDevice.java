@@ -29,7 +29,7 @@ final class ModelDevice extends MemoryStorage implements DevicePlatform {
 
     /** What the devices of a fleet share. */
     static final class Factory {
-        private final DeviceKeyDeriver keys = new DeviceKeyDeriver(ModelGateway.createDeviceSecret());
+        private final DeviceKeyDeriver keys = new DeviceKeyDeriver(ModelGateway.createDeviceSecrets());
         private final AgentRuntime runtime;
         private final NodeList nodeList;
         private final List<Reading> backlog;

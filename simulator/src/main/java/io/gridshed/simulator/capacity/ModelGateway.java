@@ -18,6 +18,7 @@ import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.NodeAddress;
 import io.gridshed.protocol.message.NodeList;
 import java.net.InetAddress;
@@ -76,7 +77,7 @@ final class ModelGateway implements ControlReplica {
                 new GatewayDependencies(this, digests, readings, cell, REGION, Map.of(REGION, nodeList)));
         var binding = new CoapBinding(
                 core,
-                createDeviceSecret(),
+                createDeviceSecrets(),
                 cell.random,
                 _ -> createOutput(deviceThread),
                 _ -> createOutput(backlogThread));
@@ -88,8 +89,8 @@ final class ModelGateway implements ControlReplica {
         startThread(backlogThread, core.getBacklogWorkers().workers().getFirst(), binding.createBacklogInput(), 50);
     }
 
-    static byte[] createDeviceSecret() {
-        return new byte[32];
+    static List<Secret> createDeviceSecrets() {
+        return List.of(new Secret(new byte[Secret.LENGTH], Secret.Scope.SHARED));
     }
 
     long getPushCount() {

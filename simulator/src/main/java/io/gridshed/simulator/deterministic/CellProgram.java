@@ -146,6 +146,7 @@ final class CellProgram extends NodeProgram implements RegionAdapters {
                 dependencies,
                 homeNetwork,
                 registers,
+                node.secrets().readDeviceSecrets(node.config(), host.getSite()),
                 () -> node.config().nodes());
         return gateway.getConnectorHub();
     }

@@ -14,6 +14,7 @@ import io.gridshed.gateway.shard.Worker;
 import io.gridshed.gateway.socket.DatagramInput;
 import io.gridshed.gateway.socket.DatagramOutput;
 import io.gridshed.gateway.socket.PeerAddress;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import io.gridshed.simulator.deterministic.runtime.Host;
 import io.gridshed.simulator.deterministic.runtime.SimulatedProcess;
@@ -43,6 +44,7 @@ final class GatewayDriver {
             GatewayDependencies dependencies,
             HomeNetwork homeNetwork,
             RegisterStore registers,
+            List<Secret> deviceSecrets,
             Supplier<List<NodeConfig>> getNodes) {
         this.process = process;
         GatewayCore core = GatewayCore.createCore(GatewaySettings.DEFAULTS, /* processorCount= */ 1, dependencies);
@@ -52,11 +54,10 @@ final class GatewayDriver {
                 homeNetwork.sendToHome(host, array, length, destination.toSocketAddress());
             }
         };
-        var binding =
-                new CoapBinding(core, SimulatedConfiguration.SECRET, process.getRandom(), _ -> output, _ -> output);
+        var binding = new CoapBinding(core, deviceSecrets, process.getRandom(), _ -> output, _ -> output);
         workers.addAll(binding.deferStartupRequests(new StartupRequests()));
         workers.addAll(core.getBacklogWorkers().workers());
-        connectorHub = new ConnectorHub(core, SimulatedConfiguration.SECRET, registers, getNodes);
+        connectorHub = new ConnectorHub(core, deviceSecrets, registers, getNodes);
         workers.add(connectorHub);
         deviceInput = binding.createDeviceInput();
         backlogInput = binding.createBacklogInput();

@@ -4,8 +4,11 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 final class SimulatedConfiguration {
     static final byte[] SECRET = new byte[32];
 
+    private static final List<Secret> DEVICE_SECRETS = List.of(new Secret(SECRET, Secret.Scope.ROOT));
     private static final int CENTER_NODE_COUNT = 3;
     private static final int BASE_PORT = 7000;
     private static final int SECONDS_PER_DAY = 86_400;
@@ -70,9 +74,15 @@ final class SimulatedConfiguration {
                                 4 * delaySeconds));
     }
 
+    /** Returns the key of a device that is first enrolled in {@code region}. */
+    static byte[] deriveDeviceKey(String deviceId, String region) {
+        var deriver = new DeviceKeyDeriver(DEVICE_SECRETS);
+        return deriver.deriveKey(deviceId, deriver.getMinNewGeneration(SimulatedCluster.REGIONS.indexOf(region)));
+    }
+
     static ClusterSecrets writeSecrets(Path directory) throws IOException {
         var secrets = new ClusterSecrets(Files.createDirectories(directory));
-        Files.writeString(secrets.getDeviceSecretFile(), HexFormat.of().formatHex(SECRET));
+        Files.writeString(secrets.getDeviceSecretFile(), KeyFiles.formatSecrets(DEVICE_SECRETS));
         Files.writeString(secrets.getTokenSecretFile(), HexFormat.of().formatHex(SECRET));
         Files.writeString(secrets.getBackupSecretFile(), HexFormat.of().formatHex(SECRET));
         try (var writer = new PemWriter(Files.newBufferedWriter(secrets.getResultsKeyFile()))) {

@@ -7,7 +7,6 @@ import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.CellLink;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.Directive;
-import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -134,8 +133,7 @@ final class SimulatedEquipment {
             this.connector = connector;
             process = connector.getProcess();
             CellLink link = connector.getLink();
-            String password = HexFormat.of()
-                    .formatHex(new DeviceKeyDeriver(SimulatedConfiguration.SECRET).deriveKey(deviceId, 0));
+            String password = HexFormat.of().formatHex(SimulatedConfiguration.deriveDeviceKey(deviceId, region));
             var _ = link.authenticateDevice(deviceId, password)
                     .exceptionally(_ -> Optional.empty())
                     .thenAccept(profile -> profile.filter(_ -> equals(connection))

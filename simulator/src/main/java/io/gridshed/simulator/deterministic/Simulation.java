@@ -9,7 +9,6 @@ import com.google.common.jimfs.Jimfs;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.agent.AgentSettings;
 import io.gridshed.protocol.credential.DeviceCredentials;
-import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.simulator.check.CheckReport;
 import io.gridshed.simulator.check.HistoryChecker;
 import io.gridshed.simulator.check.Promise;
@@ -160,14 +159,14 @@ public final class Simulation {
                 .withReadingIntervalSeconds(SimulationParameters.READING_INTERVAL_SECONDS)
                 .withKeepaliveMillis(25_000, context.parameters().probesRouters() ? 50_000 : 25_000);
         var runtime = new AgentRuntime(settings, random);
-        var keys = new DeviceKeyDeriver(SimulatedConfiguration.SECRET);
+
         List<SimulatedHome> homes = new ArrayList<>();
         for (int index = 0; index < context.parameters().deviceCount() / SimulatedCluster.REGIONS.size(); index++) {
             String deviceId = region + "-device-" + index;
 
             var credentials = new DeviceCredentials(
                     deviceId,
-                    keys.deriveKey(deviceId, 0),
+                    SimulatedConfiguration.deriveDeviceKey(deviceId, region),
                     requireNonNull(cluster.getNodeLists().get(region)));
             homes.add(new SimulatedHome(
                     context, cluster, homeNetwork, runtime, credentials, SimulatedHome.drawClock(random)));

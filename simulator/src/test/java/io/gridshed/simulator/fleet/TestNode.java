@@ -3,6 +3,7 @@ package io.gridshed.simulator.fleet;
 import com.google.common.collect.Maps;
 import io.gridshed.protocol.coap.Coap;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
+import io.gridshed.protocol.credential.Secret;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.NodeAddress;
@@ -33,6 +34,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -43,7 +45,8 @@ import java.util.stream.IntStream;
 final class TestNode implements AutoCloseable {
     private static final UploadCredit CREDIT = new UploadCredit(1000, 0);
 
-    private final DeviceKeyDeriver deriver = new DeviceKeyDeriver(new byte[32]);
+    private final DeviceKeyDeriver deriver =
+            new DeviceKeyDeriver(List.of(new Secret(new byte[Secret.LENGTH], Secret.Scope.SHARED)));
     private final DeviceKeySource keys = device -> deriver.deriveKey(Population.formatDeviceId(device), 0);
     private final ProcessSecret secret = new ProcessSecret(new SecureRandom());
     private final NodeEndpoint endpoint = new NodeEndpoint(secret, new SessionTable(), keys);
