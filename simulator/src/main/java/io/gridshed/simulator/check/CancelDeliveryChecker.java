@@ -27,10 +27,14 @@ final class CancelDeliveryChecker extends PromiseChecker {
     /** By when each device that is curtailed, and has applied a release of a cancelled event, must return; or 0. */
     private final long[] returnMicros;
 
+    /** The consecutive releases of its event that each curtailed device has applied, in one epoch and region. */
+    private final byte[] releaseCounts;
+
     CancelDeliveryChecker(RunFacts facts) {
         super(Promise.P4, facts);
         hasNewerInTransit = new boolean[facts.devices.getCount()];
         isReported = new boolean[facts.devices.getCount()];
+        releaseCounts = new byte[facts.devices.getCount()];
         returnMicros = new long[facts.devices.getCount()];
     }
 
@@ -90,10 +94,21 @@ final class CancelDeliveryChecker extends PromiseChecker {
                 && event != null
                 && event.equals(facts.findEvent(command.eventId()))
                 && facts.deviceStates.isCurtailing[device]) {
-            long hardEndMicros = event.findCancelHardEndMicros(facts.devices.getRegions(device));
+            List<String> regions = facts.devices.getRegions(device);
+            if (regions.size() > 1
+                    || facts.deviceStates.compareWithApplied(
+                                    device, new LoggedCommand(command.epoch(), 0, "", false, 0, ""))
+                            > 0) {
+                releaseCounts[device] = 1;
+            } else if (facts.deviceStates.compareWithApplied(device, command) > 0) {
+                releaseCounts[device]++;
+            }
+            long hardEndMicros = event.findCancelHardEndMicros(regions, releaseCounts[device]);
             returnMicros[device] = hardEndMicros == RunFacts.NEVER
                     ? 0
                     : Math.max(hardEndMicros, row.timeMicros()) + RunFacts.SERVER_SKEW_MICROS;
+        } else if (row.kind() == DeviceLogKind.APPLIED) {
+            releaseCounts[device] = 0;
         }
     }
 

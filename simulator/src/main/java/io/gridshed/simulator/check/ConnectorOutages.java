@@ -1,5 +1,6 @@
 package io.gridshed.simulator.check;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -21,18 +22,21 @@ final class ConnectorOutages {
     private final SetMultimap<String, Server> processesBySite = HashMultimap.create();
     private final Set<Server> startingProcesses = new HashSet<>();
     private final Map<String, RangeSet<Long>> periodsBySite = new HashMap<>();
-    private final RangeSet<Long> cloudOutages = TreeRangeSet.create();
+    private final SetMultimap<String, Range<Long>> outagesByCloud = HashMultimap.create();
 
     void addProcess(Server process) {
         processesBySite.put(process.site(), process);
     }
 
-    RangeSet<Long> getPeriods(String transport, String region) {
+    /** @param connectorName {@code vendor_cloud} stands for every cloud, in a history that does not name them */
+    RangeSet<Long> getPeriods(String connectorName, String region) {
         RangeSet<Long> periods = TreeRangeSet.create(
-                periodsBySite.getOrDefault(Server.formatConnectorSite(transport, region), TreeRangeSet.create()));
-        if (transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND)) {
-            periods.addAll(cloudOutages);
-        }
+                periodsBySite.getOrDefault(Server.formatConnectorSite(connectorName, region), TreeRangeSet.create()));
+        outagesByCloud.forEach((cloud, outage) -> {
+            if (connectorName.equals(cloud) || connectorName.equals(ConnectorConfig.VENDOR_CLOUD_KIND)) {
+                periods.add(outage);
+            }
+        });
         return periods;
     }
 
@@ -43,7 +47,9 @@ final class ConnectorOutages {
         } else if (record.action().equals(ServerFaultRecord.SERVER_READY)) {
             record.servers().forEach(startingProcesses::remove);
         } else if (record.action().equals(DeviceStep.InterruptVendorCloud.ACTION)) {
-            cloudOutages.add(Range.closedOpen(record.startedMicros(), record.completedMicros()));
+            outagesByCloud.put(
+                    Strings.nullToEmpty(record.detail()),
+                    Range.closedOpen(record.startedMicros(), record.completedMicros()));
         }
         Predicate<Server> isDown = isImpaired.or(startingProcesses::contains);
         processesBySite.asMap().forEach((site, processes) -> {

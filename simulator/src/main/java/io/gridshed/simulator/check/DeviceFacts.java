@@ -28,11 +28,16 @@ final class DeviceFacts {
             String feeder,
             String substation,
             String transport,
+            String vendorCloud,
             boolean isExempt,
             boolean isOptedOut) {
         /** Returns whether the device is behind an adapter, which may turn one desired state into several commands. */
         boolean isEquipment() {
             return isCharger() || transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND);
+        }
+
+        String getConnectorName() {
+            return vendorCloud.isEmpty() ? transport : vendorCloud;
         }
 
         boolean isCharger() {
@@ -63,6 +68,7 @@ final class DeviceFacts {
                                 row.feeder(),
                                 row.substation(),
                                 row.transport(),
+                                row.vendorCloud(),
                                 row.isExempt(),
                                 row.isOptedOut()))));
         if (attributes.isEmpty()) {
@@ -98,6 +104,7 @@ final class DeviceFacts {
                                 old.feeder(),
                                 old.substation(),
                                 old.transport(),
+                                old.vendorCloud(),
                                 old.isExempt(),
                                 old.isOptedOut())));
             }

@@ -48,7 +48,7 @@ final class EventFacts {
     private final Set<String> eventRegions = new HashSet<>();
 
     private final Map<String, Long> cancelMicrosByRegion = new HashMap<>();
-    private final Set<String> cancelRequestIds = new HashSet<>();
+    private final Map<String, Long> sentMicrosByCancelId = new HashMap<>();
 
     /** The attempts of each request that names an end and was not refused. */
     private final List<List<OperatorRecord>> endRequests = new ArrayList<>();
@@ -106,16 +106,24 @@ final class EventFacts {
     }
 
     /**
-     * Returns the hard end with which the event's only cancel was acknowledged for {@code regions}. With several cancels, a
-     * device may hold the ramp of one whose response shows the shorter ramp of another.
+     * Returns the acknowledged hard end for a device that has applied {@code releaseCount} releases of this event, or
+     * {@link RunFacts#NEVER}. Until it has one for each cancel, it may hold the ramp of the first, which a response shows only if
+     * it precedes the other cancels.
      */
-    long findCancelHardEndMicros(List<String> regions) {
+    long findCancelHardEndMicros(List<String> regions, int releaseCount) {
         return committedAttempts.stream()
-                .filter(attempt -> cancelRequestIds.equals(Set.of(attempt.requestId()))
+                .filter(attempt -> sentMicrosByCancelId.containsKey(attempt.requestId())
+                        && (releaseCount >= sentMicrosByCancelId.size() || precedesOtherCancels(attempt))
                         && attempt.effectiveRegions().containsAll(regions))
                 .mapToLong(attempt -> resolveTime(attempt.hardEndMicros()))
                 .min()
                 .orElse(RunFacts.NEVER);
+    }
+
+    private boolean precedesOtherCancels(OperatorRecord attempt) {
+        return sentMicrosByCancelId.entrySet().stream()
+                .allMatch(cancel ->
+                        cancel.getKey().equals(attempt.requestId()) || cancel.getValue() > attempt.receivedMicros());
     }
 
     /** Returns the latest hard end that {@code regions} may know from {@code timeMicros} on. */
@@ -193,7 +201,7 @@ final class EventFacts {
     }
 
     private void addCancel(OperatorRecord attempt) {
-        cancelRequestIds.add(attempt.requestId());
+        sentMicrosByCancelId.merge(attempt.requestId(), attempt.sentMicros(), Math::min);
         cancelSentMicros = Math.min(cancelSentMicros, attempt.sentMicros());
         if (RunFacts.isCommitted(attempt)) {
             attempt.effectiveRegions()

@@ -99,14 +99,14 @@ final class FaultTimeline {
                 && regions.stream().allMatch(region -> canServe(region, fromMicros - RECONNECTION_MICROS, toMicros));
     }
 
-    /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum, and a path to the devices of {@code transport}. */
-    long findEndOfService(List<String> regions, String transport, long fromMicros, long durationMicros) {
+    /** Returns the end of the first {@code durationMicros} from {@code fromMicros} on in which all {@code regions} had a quorum, and a path to the devices of {@code connectorName}. */
+    long findEndOfService(List<String> regions, String connectorName, long fromMicros, long durationMicros) {
         if (fromMicros == RunFacts.NEVER) {
             return RunFacts.NEVER;
         }
         RangeSet<Long> periods = TreeRangeSet.create(List.of(Range.closedOpen(fromMicros, RunFacts.NEVER)));
         regions.forEach(region -> periods.removeAll(getOutagePeriods(region)));
-        regions.forEach(region -> periods.removeAll(connectorOutages.getPeriods(transport, region)));
+        regions.forEach(region -> periods.removeAll(connectorOutages.getPeriods(connectorName, region)));
         return periods.asRanges().stream()
                 .filter(period -> period.upperEndpoint() - period.lowerEndpoint() >= durationMicros)
                 .mapToLong(period -> period.lowerEndpoint() + durationMicros)

@@ -94,7 +94,7 @@ final class RunFacts {
     long findReleaseDeadline(List<String> regions, int device, long acknowledgedMicros) {
         return faults.findEndOfService(
                 regions,
-                devices.getAttributes(device).transport(),
+                devices.getAttributes(device).getConnectorName(),
                 Math.max(acknowledgedMicros, deviceStates.onlineSinceMicros[device]),
                 RELEASE_TIMEOUT_MICROS);
     }

@@ -86,7 +86,10 @@ final class VendorQueues {
 
     private long findEndOfService(int device, long fromMicros, long durationMicros) {
         return facts.faults.findEndOfService(
-                facts.devices.getRegions(device), ConnectorConfig.VENDOR_CLOUD_KIND, fromMicros, durationMicros);
+                facts.devices.getRegions(device),
+                facts.devices.getAttributes(device).getConnectorName(),
+                fromMicros,
+                durationMicros);
     }
 
     private static int compareRows(DeviceLogRow row, @Nullable DeviceLogRow other) {

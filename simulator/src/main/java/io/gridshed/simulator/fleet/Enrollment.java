@@ -99,10 +99,12 @@ public final class Enrollment {
     public static Path exportCredentials(Population population, Shard shard, OperatorClient client, Path workDirectory)
             throws IOException {
         List<CredentialsRequest> requests = shard.equals(Shard.WHOLE_FLEET)
+                        && population.getDefinition().fleet().permanentlyOfflineFraction() < 0.5
                 ? Lists.transform(client.getHealth().regions(), region -> new CredentialsRequest(region.region(), null))
                 : Lists.transform(
                         Lists.partition(
-                                population.listDeviceIds(device -> shard.containsHome(population.getHome(device))),
+                                population.listDeviceIds(device -> shard.containsHome(population.getHome(device))
+                                        && !population.isPermanentlyOffline(device)),
                                 Checks.MAX_ID_COUNT),
                         deviceIds -> new CredentialsRequest(null, deviceIds));
         Path file = Files.createTempFile(workDirectory, "device-credentials-", ".csv");

@@ -6,6 +6,7 @@ package io.gridshed.simulator.history;
  * @param linkClass the {@code class} of its home's link; empty if unknown
  * @param substation empty if unknown
  * @param transport as a scenario names it; empty if unknown
+ * @param vendorCloud the name of its cloud; empty if it has none, or if unknown
  */
 public record DeviceRow(
         String deviceId,
@@ -16,9 +17,10 @@ public record DeviceRow(
         boolean isOptedOut,
         String linkClass,
         String substation,
-        String transport) {
+        String transport,
+        String vendorCloud) {
     public DeviceRow(
             String deviceId, String region, String feeder, String deviceType, boolean isExempt, boolean isOptedOut) {
-        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "", "");
+        this(deviceId, region, feeder, deviceType, isExempt, isOptedOut, "", "", "", "");
     }
 }

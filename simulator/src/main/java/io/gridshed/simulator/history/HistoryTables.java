@@ -41,7 +41,8 @@ public final class HistoryTables {
                     "device_id,region,feeder,device_type,is_exempt,is_opted_out",
                     "link_class",
                     "substation",
-                    "transport");
+                    "transport",
+                    "vendor_cloud");
         }
 
         @Override
@@ -54,7 +55,8 @@ public final class HistoryTables {
                     .addText(Boolean.toString(row.isOptedOut()))
                     .addText(row.linkClass())
                     .addText(row.substation())
-                    .addText(row.transport());
+                    .addText(row.transport())
+                    .addText(row.vendorCloud());
         }
 
         @Override
@@ -68,7 +70,8 @@ public final class HistoryTables {
                     parseBoolean(cells.get(5)),
                     cells.get(6).getOptionalText(),
                     cells.get(7).getOptionalText(),
-                    cells.get(8).getOptionalText());
+                    cells.get(8).getOptionalText(),
+                    cells.get(9).getOptionalText());
         }
 
         private static boolean parseBoolean(CsvReader.Column cell) {

@@ -29,7 +29,7 @@ public record ServerFaultRecord(
     /** The {@code action} that records a rebuild or a restore of the site of {@code servers}. */
     public static final String REBUILD_CELL = "rebuild_cell";
 
-    /** @param site a region's name, {@code center}, or {@code KIND@REGION} for a connector process */
+    /** @param site a region's name, {@code center}, or {@code KIND@REGION} for a connector process, with a cloud's name as its kind */
     public record Server(String nodeId, String site) {
         public static Server describeProcess(ClusterConfig config, String id) {
             if (config.getNodeIds().contains(id)) {
@@ -39,7 +39,9 @@ public record ServerFaultRecord(
             return new Server(
                     id,
                     formatConnectorSite(
-                            connector.kind(),
+                            connector.kind().equals(ConnectorConfig.VENDOR_CLOUD_KIND)
+                                    ? connector.name()
+                                    : connector.kind(),
                             connector.findProcess(id).orElseThrow().region()));
         }
 

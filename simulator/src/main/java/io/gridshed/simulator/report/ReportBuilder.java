@@ -16,6 +16,7 @@ import io.gridshed.simulator.history.RunRecord;
 import io.gridshed.simulator.history.SimulatorRecord;
 import io.gridshed.simulator.history.StartupRecord;
 import io.gridshed.simulator.history.StatusLatencyRecord;
+import io.gridshed.simulator.scenario.FeederEvents;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,7 +42,9 @@ public final class ReportBuilder {
         this.history = history;
         run = history.readRun();
         devices = new RecordedDevices(history);
-        requests = RequestAttempts.groupAttempts(history.readRecords(HistoryFile.OPERATOR));
+        requests = RequestAttempts.groupAttempts(history.readRecords(HistoryFile.OPERATOR)).stream()
+                .filter(request -> !request.getEventId().startsWith(FeederEvents.EVENT_ID_PREFIX))
+                .toList();
         outages = new LinkOutages(devices.getCount());
     }
 

@@ -30,6 +30,9 @@ final class EventMonitor implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration TRIGGER_POLL_INTERVAL = Duration.ofMillis(5);
 
+    /** Only the newest events are polled, so that a pass takes about one interval. */
+    private static final int MAX_POLLED_EVENT_COUNT = 16;
+
     private final StatusClient client;
     private final Supplier<List<String>> eventIdSource;
     private final Fleet fleet;
@@ -113,11 +116,13 @@ final class EventMonitor implements AutoCloseable {
         try {
             while (true) {
                 Thread.sleep(POLL_INTERVAL);
-                for (String eventId : eventIdSource.get()) {
-                    if (!endedEventIds.contains(eventId)) {
-                        findStatus(eventId, POLL_INTERVAL.multipliedBy(2)).ifPresent(this::recordStatus);
-                        client.probeDevice("device");
-                    }
+                List<String> openEventIds = eventIdSource.get().stream()
+                        .filter(eventId -> !endedEventIds.contains(eventId))
+                        .toList();
+                for (String eventId : openEventIds.subList(
+                        Math.max(0, openEventIds.size() - MAX_POLLED_EVENT_COUNT), openEventIds.size())) {
+                    findStatus(eventId, POLL_INTERVAL.multipliedBy(2)).ifPresent(this::recordStatus);
+                    client.probeDevice("device");
                 }
             }
         } catch (InterruptedException _) {

@@ -26,6 +26,7 @@ public record Scenario(
         @JsonProperty("duration_s") double durationSeconds,
         long seed,
         int deviceCount,
+        @Nullable Integer connectedDeviceCount,
         int feederCount,
         ClusterShape cluster,
         FleetSettings fleet,
@@ -34,6 +35,7 @@ public record Scenario(
         ClockSettings clocks,
         BehaviorSettings behavior,
         @Nullable RandomFaults randomFaults,
+        @Nullable FeederEvents feederEvents,
         List<Promise> promises,
         List<Step> timeline) {
 
@@ -87,6 +89,15 @@ public record Scenario(
                 .keySet()
                 .forEach(region -> RegionConfig.checkRegionName("fleet.region_fractions: region", region));
         checkArgument(durationSeconds > 0, "duration_s=%s must be positive", durationSeconds);
+        checkArgument(
+                connectedDeviceCount == null || (connectedDeviceCount > 0 && connectedDeviceCount <= deviceCount),
+                "connected_device_count=%s must be between 1 and device_count=%s",
+                connectedDeviceCount,
+                (Object) deviceCount);
+        checkArgument(
+                feederEvents == null || feederEvents.count() <= feederCount,
+                "feeder_events.count exceeds feeder_count=%s",
+                feederCount);
         cluster = requireNonNullElse(cluster, ClusterShape.DEFAULT);
         telemetry = requireNonNullElse(telemetry, TelemetrySettings.DEFAULT);
         network = requireNonNullElse(network, NetworkSettings.DEFAULT);

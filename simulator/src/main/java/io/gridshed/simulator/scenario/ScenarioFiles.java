@@ -22,6 +22,8 @@ public final class ScenarioFiles {
     /** A scenario as it runs, and a document that reproduces it without overrides. */
     public record Resolved(Scenario scenario, ObjectNode document) {}
 
+    private static final String CONNECTED_DEVICE_COUNT = "connected_device_count";
+
     private ScenarioFiles() {}
 
     public static Resolved readScenario(Path file, Overrides overrides) {
@@ -48,6 +50,17 @@ public final class ScenarioFiles {
                 scaleFleet(document, overrides.deviceCount());
             }
             Scenario scenario = Mappers.JSON.treeToValue(document, Scenario.class);
+            if (scenario.connectedDeviceCount() != null) {
+                double connectedFraction = (double) scenario.connectedDeviceCount() / scenario.deviceCount();
+                scaleTargets(document, connectedFraction / (1 - scenario.fleet().permanentlyOfflineFraction()));
+                document.withObjectProperty("fleet").put("permanently_offline_fraction", 1 - connectedFraction);
+                document.remove(CONNECTED_DEVICE_COUNT);
+                scenario = Mappers.JSON.treeToValue(document, Scenario.class);
+            }
+            if (scenario.feederEvents() != null) {
+                scenario.feederEvents().appendSteps(scenario, document.withArrayProperty("timeline"));
+                document.remove("feeder_events");
+            }
             if (scenario.randomFaults() != null) {
                 document.withArrayProperty("timeline")
                         .addAll(RandomFaultSchedule.drawSteps(scenario, scenario.randomFaults()));
@@ -78,6 +91,14 @@ public final class ScenarioFiles {
         }
         double scale = deviceCount / document.path("device_count").asDouble();
         document.put("device_count", deviceCount);
+        if (document.path(CONNECTED_DEVICE_COUNT).isInt()) {
+            document.put(CONNECTED_DEVICE_COUNT, (int)
+                    Math.round(document.path(CONNECTED_DEVICE_COUNT).asInt() * scale));
+        }
+        scaleTargets(document, scale);
+    }
+
+    private static void scaleTargets(ObjectNode document, double scale) {
         for (JsonNode step : document.path("timeline")) {
             if (step.hasNonNull("target_mw")) {
                 ((ObjectNode) step).put("target_mw", step.path("target_mw").asDouble() * scale);

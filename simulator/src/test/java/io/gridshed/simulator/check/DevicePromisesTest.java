@@ -359,6 +359,27 @@ class DevicePromisesTest {
         }
 
         @Test
+        void boundsTheReturnByEachCancelThatTheDeviceHas() {
+            createHistoryWithTwoCancels().addRow(250, "n1", CURTAILMENT_ENDED).assertKeeps(Promise.P4);
+            createHistoryWithTwoCancels()
+                    .addRow(350, "n1", CURTAILMENT_ENDED)
+                    .assertViolates("after the hard end of the cancel", Promise.P4);
+            createHistoryWithTwoCancels()
+                    .deliverCommand(121, "n1", createRelease(12))
+                    .addRow(250, "n1", CURTAILMENT_ENDED)
+                    .assertViolates("after the hard end of the cancel", Promise.P4);
+        }
+
+        private HistoryBuilder createHistoryWithTwoCancels() {
+            return createCurtailedHistory(1000)
+                    .setResponseHardEnd(300)
+                    .cancelEvent(100, HistoryBuilder.ALL_REGIONS)
+                    .deliverCommand(101, "n1", createRelease(11))
+                    .setResponseHardEnd(160)
+                    .cancelEvent("second-cancel", 120, HistoryBuilder.ALL_REGIONS);
+        }
+
+        @Test
         void detectsRampThatExtendsTheCurtailment() {
             createCurtailedHistory(1000)
                     .deliverCommand(600, "n1", createRelease(11))

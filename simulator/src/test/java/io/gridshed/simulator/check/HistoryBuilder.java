@@ -102,13 +102,24 @@ final class HistoryBuilder {
                         isOptedOut,
                         "",
                         region + "-substation",
+                        "",
                         ""));
     }
 
     HistoryBuilder addConnectorDevice(String deviceId, String transport) {
         history.appendRow(
                 HistoryTables.DEVICES,
-                new DeviceRow(deviceId, "north", "north-feeder", "ev_charger", false, false, "", "", transport));
+                new DeviceRow(
+                        deviceId,
+                        "north",
+                        "north-feeder",
+                        "ev_charger",
+                        false,
+                        false,
+                        "",
+                        "",
+                        transport,
+                        transport.equals("vendor_cloud") ? "acme" : ""));
         return this;
     }
 
@@ -186,8 +197,12 @@ final class HistoryBuilder {
     }
 
     HistoryBuilder cancelEvent(double seconds, List<String> effective) {
+        return cancelEvent("cancel", seconds, effective);
+    }
+
+    HistoryBuilder cancelEvent(String requestId, double seconds, List<String> effective) {
         Outcome outcome = effective.equals(ALL_REGIONS) ? Outcome.ACKNOWLEDGED : Outcome.PENDING;
-        return addAttempt("cancel", OperatorRecord.CANCEL_EVENT, seconds, outcome, effective, List.of(), null, 2);
+        return addAttempt(requestId, OperatorRecord.CANCEL_EVENT, seconds, outcome, effective, List.of(), null, 2);
     }
 
     private HistoryBuilder addAttempt(

@@ -43,12 +43,23 @@ class VendorPromisesTest {
 
     @Test
     void countsThatTimeFromTheEndOfAnOutage() {
-        createCancelDuringOutage()
+        createCancelDuringOutage("acme")
                 .addRow(250, "v1", TRANSMITTED, createRelease(12))
                 .assertKeeps(Promise.P4);
-        createCancelDuringOutage()
+        createCancelDuringOutage("acme")
                 .addRow(270, "v1", TRANSMITTED, createRelease(12))
                 .assertViolates("no release within 60 s", Promise.P4);
+    }
+
+    @Test
+    void ignoresTheOutageOfAnotherCloud() {
+        createCancelDuringOutage("other")
+                .addRow(250, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("no release within 60 s", Promise.P4);
+        createCancelDuringOutage("other")
+                .addRow(150, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(151, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("a curtailment after the cancel", Promise.P4);
     }
 
     @Test
@@ -84,7 +95,7 @@ class VendorPromisesTest {
                 .assertLegal();
     }
 
-    private static HistoryBuilder createCancelDuringOutage() {
+    private static HistoryBuilder createCancelDuringOutage(String cloudName) {
         return createHistory()
                 .cancelEvent(100, ALL_REGIONS)
                 .addRecord(
@@ -95,7 +106,7 @@ class VendorPromisesTest {
                                 DeviceStep.InterruptVendorCloud.ACTION,
                                 List.of(),
                                 List.of(),
-                                "acme"));
+                                cloudName));
     }
 
     private static HistoryBuilder createHistory() {

@@ -68,7 +68,8 @@ class ReportBuilderTest {
                             false,
                             device < 150 ? "cable" : "cellular",
                             "",
-                            device < 150 ? "coap" : "mqtt")));
+                            device < 150 ? "coap" : "mqtt",
+                            "")));
         }
     }
 

@@ -48,6 +48,21 @@ class ScenarioFilesTest {
     }
 
     @Test
+    void resolvesTheConnectedCountAndFeederEvents() {
+        ScenarioFiles.Resolved resolved = ScenarioFiles.readScenario(
+                Path.of("../scenarios/national-event.yaml"), new ScenarioFiles.Overrides(null, 5_000_000, Map.of()));
+
+        assertThat(resolved.scenario().fleet().permanentlyOfflineFraction()).isEqualTo(0.9);
+        assertThat(resolved.document().at("/timeline/0/target_mw").asDouble()).isBetween(41.0, 41.1);
+        assertThat(resolved.document().path("timeline").findValuesAsText("feeder"))
+                .hasSize(2000)
+                .doesNotHaveDuplicates();
+        assertThat(ScenarioFiles.resolveScenario(resolved.document().deepCopy(), ScenarioFiles.Overrides.NONE)
+                        .document())
+                .isEqualTo(resolved.document());
+    }
+
+    @Test
     void claimsEveryPromiseThatTheGuaranteesListForAScenario() throws IOException {
         var rowPattern = Pattern.compile("scenario run scenarios/(\\S+) [^|]*\\| ([^|]+) \\|");
         List<MatchResult> rows = rowPattern

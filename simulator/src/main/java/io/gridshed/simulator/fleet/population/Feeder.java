@@ -17,7 +17,7 @@ public record Feeder(String feederId, String substation, String region, double f
     private static final int FEEDERS_PER_SUBSTATION = 8;
 
     /** Divides the feeders among the regions by their fractions, and draws log-normal sizes. */
-    static List<Feeder> generateAll(FleetDefinition definition) {
+    public static List<Feeder> generateAll(FleetDefinition definition) {
         FleetSettings settings = definition.fleet();
         List<Feeder> feeders = new ArrayList<>();
         for (FleetSettings.HotFeeder hot : settings.hotFeeders()) {

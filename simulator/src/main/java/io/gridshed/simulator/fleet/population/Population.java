@@ -217,7 +217,8 @@ public final class Population {
                 isOptedOut(device),
                 getLinkClass(device).name(),
                 getFeeder(device).substation(),
-                getTransport(device).getExternalName());
+                getTransport(device).getExternalName(),
+                getTransport(device) == Transport.VENDOR_CLOUD ? getConnectorName(device) : "");
     }
 
     public List<String> listDeviceIds(IntPredicate filter) {
