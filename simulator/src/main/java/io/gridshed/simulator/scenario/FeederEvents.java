@@ -11,7 +11,7 @@ import java.util.List;
  * The scenario key {@code feeder_events}: events on distinct feeders that outlast the run, submitted evenly from
  * {@code startSeconds} to {@code endSeconds}. The history check covers them, and the report omits them.
  *
- * @param targetKwPerDevice times a feeder's expected number of connected devices is its event's target
+ * @param targetKwPerDevice times a feeder's expected number of connected devices is its event's target, rounded up to whole kW
  */
 public record FeederEvents(
         int count,
@@ -42,7 +42,7 @@ public record FeederEvents(
                     .put("at_s", startSeconds + (endSeconds - startSeconds) * index / count)
                     .put("action", "submit_event")
                     .put("event_id", EVENT_ID_PREFIX + feeder.feederId())
-                    .put("target_mw", connectedCount * feeder.fleetFraction() * targetKwPerDevice / 1000)
+                    .put("target_mw", Math.ceil(connectedCount * feeder.fleetFraction() * targetKwPerDevice) / 1000)
                     .put("end_at_s", scenario.durationSeconds() + SECONDS_AFTER_RUN)
                     .putObject("scope")
                     .put("feeder", feeder.feederId());
