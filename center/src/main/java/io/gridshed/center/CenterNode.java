@@ -14,6 +14,7 @@ import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.routes.TelemetryRoutes;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.ConnectorService;
+import io.gridshed.center.service.MeterService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TelemetrySampler;
 import io.gridshed.center.service.TopologyService;
@@ -103,6 +104,7 @@ public final class CenterNode {
         routes.addAll(
                 new TelemetryRoutes(context, new TelemetrySampler(links, clock), services.tokens()::isTokenRevoked)
                         .createRoutes());
+        routes.addAll(new MeterService(context, replica, links).createRoutes(services.mappings()));
         routes.addAll(new CenterReadings(
                         context,
                         () -> replica.readCurrentState(CenterState::getDirectory),

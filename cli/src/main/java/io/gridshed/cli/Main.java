@@ -27,6 +27,7 @@ import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
+import io.gridshed.cli.readings.MeterCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.region.TelemetryCommand;
@@ -89,6 +90,7 @@ public final class Main {
             AuditCommand.class,
             ResultsCommand.class,
             BaselineCommand.class,
+            MeterCommand.class,
             ReadingsCommand.class,
             ArchiveCommand.class,
             BackupCommand.class,

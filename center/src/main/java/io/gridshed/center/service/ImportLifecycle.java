@@ -121,7 +121,7 @@ record ImportLifecycle(
     }
 
     /** No idempotency key has a space. */
-    private String getCompletionKey() {
+    String getCompletionKey() {
         return "completed import " + upload.getOptions().caller().requestId();
     }
 }

@@ -84,7 +84,10 @@ public record ColumnMapping(
         Set<String> meanings = KnownColumns.TABLE.meanings().keySet();
         checkMeanings("columns", columns.values(), Sets.union(Set.of(IGNORE), meanings));
         checkMeanings("constants", constants.keySet(), Sets.difference(meanings, Set.of("device_id", "home_id")));
-        checkMeanings("identifiers", identifiers.keySet(), List.of("device_id", "home_id", "substation", "feeder"));
+        checkMeanings(
+                "identifiers",
+                identifiers.keySet(),
+                List.of("device_id", "home_id", "substation", "feeder", "meter_id", "account_id"));
         Stream.of(columns, values, units).forEach(byName -> checkDistinct(byName.keySet(), CsvHeader::toKey));
         values.values().forEach(byValue -> checkDistinct(byValue.keySet(), Ascii::toLowerCase));
     }

@@ -276,6 +276,20 @@ public final class CsvReader implements Closeable {
             return name;
         }
 
+        public String getMeaning() {
+            return meaning;
+        }
+
+        /** Returns what {@code parse} makes of the value. The message of its IllegalArgumentException is the predicate of the error. */
+        public <T> T parseText(Function<String, T> parse) {
+            String text = getText();
+            try {
+                return parse.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw createError(String.valueOf(e.getMessage()));
+            }
+        }
+
         public boolean isPresent() {
             return index < getColumnCount() || constant != null;
         }
@@ -487,11 +501,7 @@ public final class CsvReader implements Closeable {
             if (cache.size() >= MAX_CACHE_SIZE) {
                 cache.clear();
             }
-            try {
-                return cache.computeIfAbsent(getText(), parse);
-            } catch (IllegalArgumentException e) {
-                throw createError(String.valueOf(e.getMessage()));
-            }
+            return parseText(text -> cache.computeIfAbsent(text, parse));
         }
     }
 }

@@ -50,11 +50,20 @@ public final class Timestamps {
      * time that occurs twice is the later one.
      */
     public static Instant parseEnd(String text, ZoneId zone, @Nullable DateFormat dateFormat) {
+        return parseBound(text, zone, dateFormat, /* isEnd= */ true);
+    }
+
+    /** Parses the start of a period, or its {@link #parseEnd end}. A null {@code zone} requires a time with an offset. */
+    public static Instant parseBound(
+            String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat, boolean isEnd) {
         if (dateFormat == null && AMBIGUOUS_DOTTED_DATE.matcher(text).matches()) {
             throw createDateOrderError();
         }
         if (text.contains(":")) {
             return checkExists(parseOccurrences(text, zone, dateFormat), zone).getLast();
+        }
+        if (zone == null) {
+            throw new IllegalArgumentException("needs a time zone, as in --time-zone America/Chicago");
         }
         LocalDate date = checkExists(parseOccurrences(text + " 12:00", zone, dateFormat), zone)
                 .getFirst()
@@ -62,7 +71,7 @@ public final class Timestamps {
                 .toLocalDate();
         return date.equals(LocalDate.MAX)
                 ? Instant.MAX
-                : date.plusDays(1).atStartOfDay(zone).toInstant();
+                : date.plusDays(isEnd ? 1 : 0).atStartOfDay(zone).toInstant();
     }
 
     /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */

@@ -48,6 +48,14 @@ meanings:
   time: {names: [timestamp, date time, valid time, interval start]}
   temperature_c: {names: [temp c, temperature celsius]}
   temperature_f: {names: [temp f, temperature fahrenheit]}
+  meter_id: {names: [meter, meter number, meter no, meter serial number, esiid, nmi]}
+  account_id: {names: [account, account number, account no]}
+  start:
+    names: [start date, valid from, effective date, effective from, move in, move in date]
+    similar_words: [start, from, effective, since, begin]
+  end:
+    names: [end date, until, valid to, valid until, effective to, move out, move out date]
+    similar_words: [end, until, through, thru, stop]
   interval_start: {}
   interval_seconds: {}
   energy_wh: {names: [wh]}

@@ -21,6 +21,7 @@ import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.format.StoredFormat;
+import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.region.FeederLimitStore;
 import io.gridshed.core.region.proto.FinishRebuild;
 import io.gridshed.core.region.proto.RegistryChange;
@@ -49,6 +50,7 @@ public final class CenterState {
     private final AuditLog auditLog;
     private final RecordStore store;
     private final EventTable events;
+    private final MeterRegistry meters;
     private final OpenAdrTable openAdr;
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
@@ -85,6 +87,7 @@ public final class CenterState {
         events = new EventTable(store);
         openAdr = new OpenAdrTable(events, resultVersions, store);
         decisions = new DecisionTable(store);
+        meters = new MeterRegistry(store);
         auditLog = new AuditLog(store);
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
@@ -98,6 +101,10 @@ public final class CenterState {
 
     public EventTable getEvents() {
         return events;
+    }
+
+    public MeterRegistry getMeters() {
+        return meters;
     }
 
     public OpenAdrTable getOpenAdr() {
@@ -194,6 +201,12 @@ public final class CenterState {
             }
             case REQUEST_BATCH ->
                 entry.getRequestBatch().getRequestsList().forEach(request -> decideOnce(request, nowMillis));
+            case IMPORT_METERS -> {
+                // A node that was paused during an import must not undo later changes.
+                if (findDecision(entry.getImportMeters().getCompletionKey()).isEmpty()) {
+                    meters.applyBatch(entry.getImportMeters(), nowMillis);
+                }
+            }
             case EVENT_DELIVERED -> recordEventDelivery(entry.getEventDelivered(), nowMillis);
             case EVENTS_FINISHED -> recordFinishes(entry.getEventsFinished());
             case REBALANCE_SHARES -> events.rebalanceShares(entry.getRebalanceShares());

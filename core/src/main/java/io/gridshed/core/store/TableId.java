@@ -65,6 +65,12 @@ public enum TableId {
     OPENADR_EVENT_NUMBERS(45),
     /** As {@link #RESULT_VERSIONS}: {@code VersionReference}. */
     RESULT_REFERENCES(46),
+    /** Meter identifier: {@code MeterRecord}. */
+    METERS(50),
+    /** Home identifier: {@code MeterRecord} with the periods of all its meters. */
+    HOME_METERS(51),
+    /** Account identifier, a zero byte, the identifier of a meter that the account has or had: that identifier. */
+    ACCOUNT_METERS(52),
 
     // A region's result state.
     /** Attempt identifier, part index: the part's content. */

@@ -1,0 +1,24 @@
+package io.gridshed.client.readings;
+
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.operator.UploadReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of an import of premises meters.
+ *
+ * @param outcome present in the last report only
+ * @param newCount the rows of meters that were not registered
+ * @param committedCount how many of the new and updated rows are durable
+ */
+public record MeterImportReport(
+        @Nullable Outcome outcome,
+        @Nullable String detail,
+        long rowCount,
+        long newCount,
+        long updatedCount,
+        long unchangedCount,
+        long committedCount,
+        List<String> ignoredColumns)
+        implements UploadReport {}

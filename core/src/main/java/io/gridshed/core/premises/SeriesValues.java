@@ -1,0 +1,85 @@
+package io.gridshed.core.premises;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
+/**
+ * The values that count in a range of one series. Of the values of an interval, that with the highest rank counts, and among equals
+ * that of the earliest commit, and then the first. So the result does not depend on how the batches of imports interleave.
+ */
+public final class SeriesValues {
+    public static final long MAX_REVISION = 999_999_999_999_999L;
+    private static final long CORRECTION_RANK = 1L << 62;
+    /** The commit index of an import that is being compared: later than all others. */
+    public static final long PENDING_COMMIT_INDEX = CORRECTION_RANK - 1;
+
+    final long firstInterval;
+    final int[] wattHours;
+    final int[] statuses;
+    final long[] ranks;
+    final long[] commitIndexes;
+
+    /** What a value does to its interval, from least to most notable. */
+    public enum Effect {
+        /** It equals the value that counts, or has a lower rank. */
+        REPEATED,
+        COUNTED,
+        /** It counts instead of another energy. */
+        REVISED,
+        /** Another energy of the same rank stays. */
+        CONFLICTED
+    }
+
+    public SeriesValues(long firstInterval, int intervalCount) {
+        this.firstInterval = firstInterval;
+        wattHours = new int[intervalCount];
+        statuses = new int[intervalCount];
+        ranks = new long[intervalCount];
+        commitIndexes = new long[intervalCount];
+    }
+
+    /** In rising order: a missing value; imported values by revision and then quality; corrections by their commit. */
+    public static long computeRank(int status, long revision, boolean isCorrection, long commitIndex) {
+        int quality = ValueStatus.getQuality(status);
+        return quality == ValueStatus.MISSING
+                ? quality
+                : isCorrection ? CORRECTION_RANK + commitIndex : revision << 2 | quality;
+    }
+
+    static boolean isCorrection(long rank) {
+        return rank >= CORRECTION_RANK;
+    }
+
+    static long getRevision(long rank) {
+        return isCorrection(rank) ? 0 : rank >>> 2;
+    }
+
+    /** Adds the values of consecutive intervals, and ignores those outside the range. */
+    public void addRun(long startInterval, int[] values, int count, int status, long rank, long commitIndex) {
+        long endInterval = Math.min(startInterval + count, firstInterval + wattHours.length);
+        for (long interval = Math.max(startInterval, firstInterval); interval < endInterval; interval++) {
+            addValue(interval, values[(int) (interval - startInterval)], status, rank, commitIndex);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    public Effect addValue(long interval, int value, int status, long rank, long commitIndex) {
+        int offset = (int) (interval - firstInterval);
+        boolean differs = ValueStatus.getQuality(statuses[offset]) > ValueStatus.MISSING && wattHours[offset] != value;
+        if (!outranks(rank, commitIndex, ranks[offset], commitIndexes[offset])) {
+            return differs && rank == ranks[offset] ? Effect.CONFLICTED : Effect.REPEATED;
+        }
+        wattHours[offset] = value;
+        statuses[offset] = status;
+        ranks[offset] = rank;
+        commitIndexes[offset] = commitIndex;
+        return differs ? Effect.REVISED : Effect.COUNTED;
+    }
+
+    boolean outranksSeries(SeriesValues other, int offset) {
+        return outranks(ranks[offset], commitIndexes[offset], other.ranks[offset], other.commitIndexes[offset]);
+    }
+
+    private static boolean outranks(long rank, long commitIndex, long otherRank, long otherCommitIndex) {
+        return rank > otherRank || (rank == otherRank && commitIndex < otherCommitIndex);
+    }
+}

@@ -1,0 +1,46 @@
+package io.gridshed.core.premises;
+
+/**
+ * Packs the quality and the extent of the reading to which an interval of the grid belongs. A reading of several intervals is stored
+ * as even parts with one status, and counts only as their sum.
+ */
+public final class ValueStatus {
+    // The qualities, from worst to best. The status of an interval without a value is 0.
+    public static final int MISSING = 1;
+    public static final int ESTIMATED = 2;
+    public static final int ACTUAL = 3;
+    static final int MAX_INTERVAL_COUNT = 15;
+    private static final int COUNT_SHIFT = 2;
+    private static final int PHASE_SHIFT = 6;
+
+    private ValueStatus() {}
+
+    public static int createStatus(int quality, long firstInterval, int intervalCount) {
+        return quality | intervalCount << COUNT_SHIFT | Math.floorMod(firstInterval, intervalCount) << PHASE_SHIFT;
+    }
+
+    public static int getQuality(int status) {
+        return status & ACTUAL;
+    }
+
+    public static int getIntervalCount(int status) {
+        return (status >>> COUNT_SHIFT) & MAX_INTERVAL_COUNT;
+    }
+
+    /** Returns a value that is equal for the intervals of one reading. */
+    static int getExtent(int status) {
+        return status & ~ACTUAL;
+    }
+
+    static boolean startsReading(int status, long interval) {
+        return status != 0 && Math.floorMod(interval, getIntervalCount(status)) == status >>> PHASE_SHIFT;
+    }
+
+    /** Returns the status of a sum: the longer extent and the worse quality. An operand without a value has no effect. */
+    static int combineStatuses(int first, int second) {
+        return first == 0 || second == 0
+                ? first | second
+                : getExtent(getIntervalCount(first) >= getIntervalCount(second) ? first : second)
+                        | Math.min(getQuality(first), getQuality(second));
+    }
+}
