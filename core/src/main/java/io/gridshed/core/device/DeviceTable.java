@@ -188,6 +188,10 @@ public final class DeviceTable {
                 .orElse(deviceIndex);
     }
 
+    HomeIndex getHomeIndex() {
+        return homeIndex;
+    }
+
     /** Returns the devices of {@code homeIds}, owned or not. */
     public RoaringBitmap findHomeDevices(Iterable<String> homeIds) {
         return homeIndex.findDevices(findNameValues(DeviceField.HOME, homeIds));

@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import java.util.function.IntConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -8,12 +9,14 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class HomeIndex {
     private final IntColumn firstLinksByHome = new IntColumn();
+    private final IntColumn deviceCountsByHome = new IntColumn();
     private final IntColumn nextLinks = new IntColumn();
     private final IntColumn previousLinks = new IntColumn();
 
     /** The home 0 means none, and is not indexed. */
     synchronized void moveDevice(int deviceIndex, int oldHome, int newHome) {
         if (oldHome != 0) {
+            deviceCountsByHome.setValue(oldHome, countDevices(oldHome) - 1);
             int previousLink = previousLinks.getValue(deviceIndex);
             int nextLink = nextLinks.getValue(deviceIndex);
             if (previousLink == 0) {
@@ -26,6 +29,7 @@ final class HomeIndex {
             }
         }
         if (newHome != 0) {
+            deviceCountsByHome.setValue(newHome, countDevices(newHome) + 1);
             int nextLink = firstLinksByHome.getValue(newHome);
             firstLinksByHome.setValue(newHome, deviceIndex + 1);
             previousLinks.setValue(deviceIndex, 0);
@@ -38,11 +42,17 @@ final class HomeIndex {
 
     synchronized RoaringBitmap findDevices(RoaringBitmap homes) {
         var devices = new RoaringBitmap();
-        for (int home : homes) {
-            for (int link = firstLinksByHome.getValue(home); link != 0; link = nextLinks.getValue(link - 1)) {
-                devices.add(link - 1);
-            }
-        }
+        homes.forEach((int home) -> forEachDevice(home, devices::add));
         return devices;
+    }
+
+    int countDevices(int home) {
+        return deviceCountsByHome.getValue(home);
+    }
+
+    synchronized void forEachDevice(int home, IntConsumer action) {
+        for (int link = firstLinksByHome.getValue(home); link != 0; link = nextLinks.getValue(link - 1)) {
+            action.accept(link - 1);
+        }
     }
 }

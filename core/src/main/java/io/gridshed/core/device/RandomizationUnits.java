@@ -11,9 +11,26 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class RandomizationUnits {
     private final DeviceTable table;
+    private final SharedHomes homes;
 
     RandomizationUnits(DeviceTable table) {
         this.table = table;
+        homes = new SharedHomes(table);
+    }
+
+    /** Returns the homes, whose devices share a rank and an arm, but need not be commanded together. */
+    public SharedHomes getHomes() {
+        return homes;
+    }
+
+    /** Returns what a device's rank is a hash of: a negative number for a group or a shared home, or else its index. */
+    public int getRankKey(int deviceIndex) {
+        int group = table.getValue(DeviceField.VENDOR_GROUP, deviceIndex);
+        if (group != 0) {
+            return Integer.MIN_VALUE + group;
+        }
+        int homeKey = -homes.getHomeNumber(deviceIndex);
+        return homeKey | (deviceIndex & ~(homeKey >> 31));
     }
 
     public boolean isGrouped(int deviceIndex) {

@@ -11,7 +11,7 @@ import org.roaringbitmap.RoaringBitmap;
  * The devices that could join an event now. Immutable.
  *
  * @param candidates eligible or used by another unfinished event, with a qualified meter and a recent report
- * @param useCounts by how many unfinished events each candidate was used
+ * @param useCounts by how many unfinished events each device of the scanned homes was used
  * @param eligibleCount the devices that would be candidates if all had such a meter and report
  * @param unreportedCount those of them that have no recent report
  * @param power of the committed presence that the scan read
@@ -24,11 +24,14 @@ record CandidateScan(
         long unreportedRatedWatts,
         PowerProfile power,
         long timeMillis) {
+    private static final int WIDE_SCOPE_DIVISOR = 1000;
+
     /** Scans the scope of {@code spec}, except {@code excluded}. The result does not depend on the priority. */
     static CandidateScan scanScope(
             RegionState state, OverlapIndex overlaps, EventSpec spec, RoaringBitmap excluded, long nowMillis) {
         RoaringBitmap inScope = state.findDevicesInScope(spec.getScope(), excluded);
-        return scanEligibleDevices(state, spec, inScope, overlaps.countUses(inScope), nowMillis, nowMillis);
+        return scanEligibleDevices(
+                state, spec, inScope, overlaps.countUses(findHomeDevices(state, inScope)), nowMillis, nowMillis);
     }
 
     /** Scans for an event that selects at {@code selectionMillis}, when the present events may have ended and rests passed. */
@@ -36,7 +39,20 @@ record CandidateScan(
             RegionState state, OverlapIndex.Forecast forecast, EventSpec spec, long selectionMillis, long nowMillis) {
         RoaringBitmap inScope = state.findDevicesInScope(spec.getScope(), new RoaringBitmap());
         return scanEligibleDevices(
-                state, spec, inScope, forecast.useCounts().copyCounts(inScope), selectionMillis, nowMillis);
+                state,
+                spec,
+                inScope,
+                forecast.useCounts().copyCounts(findHomeDevices(state, inScope)),
+                selectionMillis,
+                nowMillis);
+    }
+
+    /** Returns at least the devices of the homes of {@code devices}. For a wide scope, all devices take less time to list. */
+    private static RoaringBitmap findHomeDevices(RegionState state, RoaringBitmap devices) {
+        int deviceCount = state.getRegistry().getDeviceCount();
+        return devices.cardinalityExceeds(deviceCount / WIDE_SCOPE_DIVISOR)
+                ? RoaringBitmap.bitmapOfRange(0, deviceCount)
+                : state.getRegistry().getUnits().getHomes().expandToHomes(devices);
     }
 
     private static CandidateScan scanEligibleDevices(
@@ -46,7 +62,7 @@ record CandidateScan(
             DeviceCounts useCounts,
             long selectionMillis,
             long nowMillis) {
-        RoaringBitmap eligible = useCounts.findPositive();
+        RoaringBitmap eligible = RoaringBitmap.and(inScope, useCounts.findPositive());
         eligible.or(state.filterEligibleDevices(spec, RoaringBitmap.andNot(inScope, eligible), selectionMillis));
         Presence presence = state.getCandidateTable().presence();
         RoaringBitmap candidates = state.getRegistry().getUnits().roundToUnits(presence.filterMeasurable(eligible));

@@ -1,6 +1,7 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -8,6 +9,7 @@ import io.gridshed.core.region.RegionState;
 import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.SurveyCells;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -16,7 +18,8 @@ import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The candidates for an event, grouped into strata by type, metering kind, recent use and size. Immutable.
+ * The candidates for an event, grouped into strata by type, metering kind, recent use and size. Shared homes are grouped
+ * into blocks by recent use and mix of devices, and each block has a stratum per type and metering kind. Immutable.
  *
  * <p>The devices that other unfinished events have used are candidates whether they are available or not. They are
  * compared with the unused members of their stratum, so the event can select them as soon as they become free.
@@ -37,16 +40,34 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
         static final ClassSize ZERO = new ClassSize(0, 0);
     }
 
+    static CandidateSurvey takeSurvey(RegionState state, CandidateScan scan, long holdoutKey) {
+        return takeLateSurvey(
+                state, scan, holdoutKey, ClassSize.ZERO, Strata.fromDesign(EventDesign.getDefaultInstance()));
+    }
+
     /**
      * Groups the candidates of {@code scan}, in time linear in their number.
      *
      * @param minimum a smaller class is left out
+     * @param earlier the strata that the event has from its earlier surveys
      */
-    static CandidateSurvey takeSurvey(RegionState state, CandidateScan scan, long holdoutKey, ClassSize minimum) {
-        EventDesign design = new Histogram(state.getRegistry(), scan).createDesign(minimum);
+    static CandidateSurvey takeLateSurvey(
+            RegionState state, CandidateScan scan, long holdoutKey, ClassSize minimum, Strata earlier) {
+        EventDesign design = new Histogram(state.getRegistry(), scan).createDesign(minimum, earlier.listHomeBlocks());
         Strata strata = Strata.fromDesign(design);
-        Holdout holdout = HoldoutDraw.drawHoldout(
-                strata, state.getRegistry().getUnits(), scan.useCounts().findPositive(), holdoutKey);
+        RandomizationUnits units = state.getRegistry().getUnits();
+        // The draw of a home's first survey decides whether it is held out.
+        Strata undrawn = earlier.getStratumCount() == 0 || !strata.hasSharedHomes()
+                ? strata
+                : Strata.fromDesign(
+                        design,
+                        Bitmaps.filterBitmap(
+                                strata.getCandidates(),
+                                units.getHomes()
+                                        .createMemberFilter(earlier.getCandidates())
+                                        .negate()));
+        Holdout holdout =
+                HoldoutDraw.drawHoldout(undrawn, units, scan.useCounts().findPositive(), holdoutKey);
         return new CandidateSurvey(
                 design.toBuilder().setHoldout(holdout.toDesign(holdoutKey)).build(), strata, holdout, scan);
     }
@@ -57,12 +78,19 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
         private final int[] deviceCounts = new int[SurveyCells.CELL_COUNT];
         private final int[] unusedCounts = new int[deviceCounts.length];
         private final long[] totalRatedWatts = new long[deviceCounts.length];
+        private final double[] totalControllableWatts = new double[deviceCounts.length];
+        private final double[] ratiosByOwnCell = new double[SurveyCells.FIRST_HOME_CELL];
+        private final byte[] stratumCodes = new byte[deviceCounts.length];
+        private final EventDesign.Builder design = EventDesign.newBuilder();
+        private final PowerRatios ratios;
         private final int[] deviceIndexes;
         /** Parallel to {@link #deviceIndexes}. */
         private final char[] deviceCells;
 
         Histogram(DeviceRegistry registry, CandidateScan scan) {
             this.scan = scan;
+            ratios = new PowerRatios(scan.power());
+            Arrays.fill(ratiosByOwnCell, Double.NaN);
             deviceIndexes = scan.candidates().toArray();
             deviceCells = new char[deviceIndexes.length];
             for (int i = 0; i < deviceIndexes.length; i++) {
@@ -73,48 +101,100 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
         /** Returns the device's cell. */
         private int addDevice(DeviceRegistry registry, int deviceIndex) {
             int useCount = scan.useCounts().getCount(deviceIndex);
-            int cell = SurveyCells.findCell(registry, deviceIndex, useCount);
+            int ownCell = SurveyCells.findOwnCell(registry, deviceIndex, useCount);
+            int cell = SurveyCells.findCell(registry, deviceIndex, ownCell, scan.useCounts()::getCount);
+            if (Double.isNaN(ratiosByOwnCell[ownCell])) {
+                ratiosByOwnCell[ownCell] = ratios.getRatio(ownCell);
+            }
+            totalControllableWatts[cell] += ratiosByOwnCell[ownCell] * registry.getRatedWatts(deviceIndex);
             deviceCounts[cell]++;
             unusedCounts[cell] += useCount == 0 ? 1 : 0;
             totalRatedWatts[cell] += registry.getRatedWatts(deviceIndex);
             return cell;
         }
 
-        EventDesign createDesign(ClassSize minimum) {
-            var ratios = new PowerRatios(scan.power());
-            var design = EventDesign.newBuilder().setSurveyMillis(scan.timeMillis());
-            var stratumCodes = new byte[deviceCounts.length];
+        /** @param earlierBlocks if there are any, the devices of shared homes join them */
+        EventDesign createDesign(ClassSize minimum, List<LevelRange> earlierBlocks) {
+            design.setSurveyMillis(scan.timeMillis());
+            List<LevelRange> homeBlocks = earlierBlocks.isEmpty() ? divideHomes() : earlierBlocks;
             for (int classIndex = 0; classIndex < SurveyCells.CLASS_COUNT; classIndex++) {
-                int[] classCells = IntStream.range(
-                                SurveyCells.toCell(classIndex, 0, 0), SurveyCells.toCell(classIndex + 1, 0, 0))
-                        .filter(cell -> deviceCounts[cell] > 0)
-                        .toArray();
-                if (sumCells(deviceCounts, classCells) < minimum.deviceCount()
-                        || sumCells(unusedCounts, classCells) < minimum.unusedCount()) {
-                    continue;
-                }
-                List<int[]> usageClasses = splitCells(classCells, SurveyCells::getUsageLevel, LEAST_USED_FRACTION);
-                for (int usageClass = 0; usageClass < usageClasses.size(); usageClass++) {
-                    List<int[]> sizeClasses =
-                            splitCells(usageClasses.get(usageClass), SurveyCells::getSizeLevel, SMALL_SIZE_FRACTION);
-                    for (int sizeClass = 0; sizeClass < sizeClasses.size(); sizeClass++) {
-                        int[] cells = sizeClasses.get(sizeClass);
-                        design.addStrata(describeCells(classIndex, cells, ratios)
-                                .setIsRecentlyUsed(usageClass > 0)
-                                .setIsLargeSizeClass(sizeClass > 0));
-                        for (int cell : cells) {
-                            stratumCodes[cell] = (byte) design.getStrataCount();
+                int firstCell = SurveyCells.toCell(classIndex, 0, 0);
+                int[] classCells = listCells(firstCell, SurveyCells.toCell(classIndex + 1, 0, 0));
+                if (firstCell >= SurveyCells.FIRST_HOME_CELL) {
+                    for (LevelRange block : homeBlocks) {
+                        int[] cells = IntStream.of(classCells)
+                                .filter(block::containsCell)
+                                .toArray();
+                        if (hasSize(cells, minimum)) {
+                            addStratum(cells, block, block.firstUsageLevel() > 0, /* isLargeSizeClass= */ false);
                         }
                     }
+                } else if (hasSize(classCells, minimum)) {
+                    divideClass(classCells);
                 }
             }
             for (int bit = 0; design.getStrataCount() >> bit > 0; bit++) {
-                design.addStratumBitPlanes(Bitmaps.encodeBitmap(createBitPlane(stratumCodes, bit)));
+                design.addStratumBitPlanes(Bitmaps.encodeBitmap(createBitPlane(bit)));
             }
             return design.build();
         }
 
-        private RoaringBitmap createBitPlane(byte[] stratumCodes, int bit) {
+        private int[] listCells(int firstCell, int endCell) {
+            return IntStream.range(firstCell, endCell)
+                    .filter(cell -> deviceCounts[cell] > 0)
+                    .toArray();
+        }
+
+        private boolean hasSize(int[] cells, ClassSize minimum) {
+            return cells.length > 0
+                    && sumCells(deviceCounts, cells) >= minimum.deviceCount()
+                    && sumCells(unusedCounts, cells) >= minimum.unusedCount();
+        }
+
+        private void divideClass(int[] classCells) {
+            List<int[]> usageClasses = splitCells(classCells, SurveyCells::getUsageLevel, LEAST_USED_FRACTION);
+            for (int usageClass = 0; usageClass < usageClasses.size(); usageClass++) {
+                List<int[]> sizeClasses = splitBySize(usageClasses.get(usageClass));
+                for (int sizeClass = 0; sizeClass < sizeClasses.size(); sizeClass++) {
+                    int[] cells = sizeClasses.get(sizeClass);
+                    addStratum(cells, findLevels(cells), usageClass > 0, sizeClass > 0);
+                }
+            }
+        }
+
+        /** Returns up to two ranges of usage with up to four of mixes each. They cover all levels, for the homes that join later. */
+        private List<LevelRange> divideHomes() {
+            var blocks = new ArrayList<LevelRange>();
+            List<int[]> usageClasses = splitCells(
+                    listCells(SurveyCells.FIRST_HOME_CELL, SurveyCells.CELL_COUNT),
+                    SurveyCells::getUsageLevel,
+                    LEAST_USED_FRACTION);
+            int firstUsageLevel = 0;
+            for (int usageClass = 0; usageClass < usageClasses.size(); usageClass++) {
+                int lastUsageLevel = usageClass == usageClasses.size() - 1
+                        ? SurveyCells.LEVEL_COUNT - 1
+                        : findLevels(usageClasses.get(usageClass)).lastUsageLevel();
+                List<int[]> mixClasses = splitBySize(usageClasses.get(usageClass)).stream()
+                        .flatMap(half -> splitBySize(half).stream())
+                        .toList();
+                int firstMix = 0;
+                for (int mixClass = 0; mixClass < mixClasses.size(); mixClass++) {
+                    int lastMix = mixClass == mixClasses.size() - 1
+                            ? SurveyCells.MIX_COUNT - 1
+                            : findLevels(mixClasses.get(mixClass)).lastSizeLevel();
+                    blocks.add(new LevelRange(firstUsageLevel, lastUsageLevel, firstMix, lastMix));
+                    firstMix = lastMix + 1;
+                }
+                firstUsageLevel = lastUsageLevel + 1;
+            }
+            return blocks;
+        }
+
+        private List<int[]> splitBySize(int[] cells) {
+            return splitCells(cells, SurveyCells::getSizeLevel, SMALL_SIZE_FRACTION);
+        }
+
+        private RoaringBitmap createBitPlane(int bit) {
             var words = new long[deviceIndexes[deviceIndexes.length - 1] / Long.SIZE + 1];
             for (int i = 0; i < deviceIndexes.length; i++) {
                 words[deviceIndexes[i] >>> 6] |= (long) (stratumCodes[deviceCells[i]] >> bit & 1) << deviceIndexes[i];
@@ -146,25 +226,35 @@ record CandidateSurvey(EventDesign design, Strata strata, Holdout holdout, Candi
             return parts.isEmpty() && totalCount > 0 ? List.of(cells) : parts;
         }
 
-        private StratumDesign.Builder describeCells(int classIndex, int[] cells, PowerRatios ratios) {
+        private static LevelRange findLevels(int[] cells) {
             IntSummaryStatistics usageLevels =
                     IntStream.of(cells).map(SurveyCells::getUsageLevel).summaryStatistics();
             IntSummaryStatistics sizeLevels =
                     IntStream.of(cells).map(SurveyCells::getSizeLevel).summaryStatistics();
+            return new LevelRange(usageLevels.getMin(), usageLevels.getMax(), sizeLevels.getMin(), sizeLevels.getMax());
+        }
+
+        private void addStratum(int[] cells, LevelRange levels, boolean isRecentlyUsed, boolean isLargeSizeClass) {
+            int classIndex = SurveyCells.getClassIndex(cells[0]);
             double deviceCount = sumCells(deviceCounts, cells);
-            return StratumDesign.newBuilder()
+            design.addStrata(StratumDesign.newBuilder()
+                    .setIsRecentlyUsed(isRecentlyUsed)
+                    .setIsLargeSizeClass(isLargeSizeClass)
                     .setDeviceType(SurveyCells.getDeviceType(classIndex).name())
                     .setIsEstimated(SurveyCells.isEstimated(classIndex))
-                    .setFirstCell(SurveyCells.toCell(classIndex, usageLevels.getMin(), sizeLevels.getMin()))
-                    .setLastCell(SurveyCells.toCell(classIndex, usageLevels.getMax(), sizeLevels.getMax()))
+                    .setFirstCell(SurveyCells.toCell(classIndex, levels.firstUsageLevel(), levels.firstSizeLevel()))
+                    .setLastCell(SurveyCells.toCell(classIndex, levels.lastUsageLevel(), levels.lastSizeLevel()))
                     .setRatedWatts(IntStream.of(cells)
                                     .mapToDouble(cell -> (double) totalRatedWatts[cell])
                                     .sum()
                             / deviceCount)
                     .setControllableWatts(IntStream.of(cells)
-                                    .mapToDouble(cell -> totalRatedWatts[cell] * ratios.getRatio(cell))
+                                    .mapToDouble(cell -> totalControllableWatts[cell])
                                     .sum()
-                            / deviceCount);
+                            / deviceCount));
+            for (int cell : cells) {
+                stratumCodes[cell] = (byte) design.getStrataCount();
+            }
         }
 
         private static int sumCells(int[] counts, int[] cells) {

@@ -3,9 +3,11 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.SupplyCurve.Allocation;
 import io.gridshed.core.dispatch.SupplyCurve.StratumSupply;
+import io.gridshed.core.selection.KeyedOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -52,7 +54,8 @@ record DevicePools(
                     holdoutCount,
                     reserveCounts[i],
                     responses.get(i).getYieldWatts(),
-                    strata.isRecentlyUsed(i)));
+                    strata.isRecentlyUsed(i),
+                    strata.getBlockIndex(i)));
         }
         return new SupplyCurve(supplies, availability.isProvisional());
     }
@@ -72,7 +75,7 @@ record DevicePools(
         return RoaringBitmap.andCardinality(strata.getMembers(stratumIndex), releasable);
     }
 
-    RoaringBitmap takeAdditions(EventIndex index, Allocation allocation) {
+    RoaringBitmap takeAdditions(EventIndex index, SupplyCurve supply, Allocation allocation) {
         RoaringBitmap ordinary = RoaringBitmap.andNot(unused, availability.heldOut());
         var ordinaryCounts = new int[strata.getStratumCount()];
         var reserveCounts = new int[ordinaryCounts.length];
@@ -82,8 +85,8 @@ record DevicePools(
             reserveCounts[i] = allocation.unusedCounts()[i] - ordinaryCounts[i];
         }
         return RoaringBitmap.or(
-                takeDevices(index, ordinary, ordinaryCounts),
-                takeDevices(index, RoaringBitmap.and(unused, availability.reserve()), reserveCounts),
+                takeHomes(index, supply, ordinary, ordinaryCounts),
+                takeHomes(index, supply, RoaringBitmap.and(unused, availability.reserve()), reserveCounts),
                 takeDevices(index, reusable, allocation.reusedCounts()));
     }
 
@@ -91,8 +94,35 @@ record DevicePools(
         return RoaringBitmap.or(rotating, takeDevices(index, releasable, counts));
     }
 
-    /** Returns the first units of {@code pool} in the order of each stratum {@code i}, with about {@code counts[i]} devices. */
+    /** Returns the first whole homes of {@code pool} in each block, with about the sum of the {@code counts} of its strata. */
+    private RoaringBitmap takeHomes(EventIndex index, SupplyCurve supply, RoaringBitmap pool, int[] counts) {
+        RoaringBitmap suspended = RoaringBitmap.or(IntStream.range(0, counts.length)
+                .filter(i -> !supply.hasYield(i))
+                .mapToObj(strata::getMembers)
+                .iterator());
+        var blockCounts = new int[strata.getBlockCount()];
+        Arrays.setAll(
+                blockCounts,
+                block -> strata.streamBlockStrata(block).map(i -> counts[i]).sum());
+        return takeUnits(
+                index,
+                RoaringBitmap.andNot(pool, suspended),
+                strata::getBlockMembers,
+                blockCounts,
+                /* takesWholeHomes= */ true);
+    }
+
+    /** Returns about {@code counts[i]} devices of each stratum {@code i}. Their homes are already treated, and may be divided. */
     private RoaringBitmap takeDevices(EventIndex index, RoaringBitmap pool, int[] counts) {
+        return takeUnits(index, pool, strata::getMembers, counts, /* takesWholeHomes= */ false);
+    }
+
+    private RoaringBitmap takeUnits(
+            EventIndex index,
+            RoaringBitmap pool,
+            IntFunction<RoaringBitmap> getMembers,
+            int[] counts,
+            boolean takesWholeHomes) {
         RoaringBitmap representatives = units.keepRepresentatives(units.keepWholeUnits(pool));
         var unitCounts = new int[counts.length];
         Arrays.setAll(
@@ -100,8 +130,9 @@ record DevicePools(
                 i -> counts[i] == 0
                         ? 0
                         : (int) Math.round(
-                                counts[i] / units.computeMeanSize(RoaringBitmap.and(strata.getMembers(i), pool))));
-        return units.expandToUnits(index.getOrder()
-                .takeFirstOfEach(i -> RoaringBitmap.and(strata.getMembers(i), representatives), unitCounts));
+                                counts[i] / units.computeMeanSize(RoaringBitmap.and(getMembers.apply(i), pool))));
+        return units.expandToUnits(KeyedOrder.fromOrderKey(index.getDesign().getOrderKey(), units::getRankKey)
+                .takeFirstOfEach(
+                        i -> RoaringBitmap.and(getMembers.apply(i), representatives), unitCounts, takesWholeHomes));
     }
 }

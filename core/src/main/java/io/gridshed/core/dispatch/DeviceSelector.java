@@ -1,5 +1,6 @@
 package io.gridshed.core.dispatch;
 
+import io.gridshed.core.device.SharedHomes;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.CommandTimes;
@@ -87,8 +88,7 @@ final class DeviceSelector {
                         spec,
                         selectionMillis,
                         nowMillis),
-                overlaps.getHoldoutKey(),
-                CandidateSurvey.ClassSize.ZERO));
+                overlaps.getHoldoutKey()));
     }
 
     /** Returns what an event may take from the result of {@link #forecastSurvey}. */
@@ -159,8 +159,8 @@ final class DeviceSelector {
         if (isLateSurveyDue(event, index.getStrata(), scan.candidates().getCardinality(), nowMillis)) {
             var minimum = new CandidateSurvey.ClassSize(
                     MINIMUM_LATE_COUNT, EventPriorities.isEmergency(spec) ? 0 : MINIMUM_LATE_COUNT);
-            CandidateSurvey survey =
-                    recordSurvey(CandidateSurvey.takeSurvey(state, scan, overlaps.getHoldoutKey(), minimum));
+            CandidateSurvey survey = recordSurvey(
+                    CandidateSurvey.takeLateSurvey(state, scan, overlaps.getHoldoutKey(), minimum, index.getStrata()));
             if (survey.strata().getStratumCount() > 0) {
                 lateDesign = Optional.of(survey.design());
                 index = index.appendStrata(survey.design());
@@ -208,14 +208,22 @@ final class DeviceSelector {
             RoaringBitmap eligible,
             boolean isProvisional) {
         Holdout holdout = ownHoldout.combineWith(overlap.holdout());
+        if (strata.hasSharedHomes()
+                && !(overlap.holdout().minimumDevices().isEmpty()
+                        && overlap.usedByOthers().isEmpty())) {
+            // A holdout lacks the devices of its homes that were in use, in another scope or not yet surveyed.
+            SharedHomes homes = state.getRegistry().getUnits().getHomes();
+            holdout = new Holdout(
+                    homes.expandToHomes(holdout.minimumDevices()), homes.expandToHomes(holdout.emergencyDevices()));
+        }
         RoaringBitmap heldOut = holdout.minimumDevices().clone();
-        for (int i = 0; i < strata.getStratumCount(); i++) {
-            // The shed of a stratum without controls cannot be measured, so an ordinary event takes only what it
+        for (int block = 0; block < strata.getBlockCount(); block++) {
+            RoaringBitmap members = strata.getBlockMembers(block);
+            // The shed of a block without controls cannot be measured, so an ordinary event takes only what it
             // displaces.
-            if (RoaringBitmap.intersects(strata.getMembers(i), overlap.usedByOthers())
-                    && !RoaringBitmap.intersects(strata.getMembers(i), holdout.minimumDevices())) {
-                heldOut.or(RoaringBitmap.andNot(
-                        strata.getMembers(i), findDisplaceableDevices(spec, strata.getMembers(i), eligible)));
+            if (RoaringBitmap.intersects(members, overlap.usedByOthers())
+                    && !RoaringBitmap.intersects(members, holdout.minimumDevices())) {
+                heldOut.or(RoaringBitmap.andNot(members, findDisplaceableDevices(spec, members, eligible)));
             }
         }
         RoaringBitmap reserve = EventPriorities.isEmergency(spec)

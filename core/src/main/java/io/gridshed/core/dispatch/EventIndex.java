@@ -2,6 +2,7 @@ package io.gridshed.core.dispatch;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
@@ -14,12 +15,12 @@ import io.gridshed.core.region.ShadowTable;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.selection.EventDesigns;
 import io.gridshed.core.selection.Holdout;
-import io.gridshed.core.selection.KeyedOrder;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -45,6 +46,7 @@ final class EventIndex {
     /** The same until it reaches its duration limit. */
     private int[] limitSeconds = {};
 
+    private @Nullable HomePairs homePairs;
     private int indexedChangeCount;
     private long indexedBeginMillis;
     private int indexedEndRevisionCount;
@@ -214,8 +216,11 @@ final class EventIndex {
         return strata;
     }
 
-    KeyedOrder getOrder() {
-        return KeyedOrder.fromOrderKey(design.getOrderKey());
+    HomePairs getHomePairs(DeviceRegistry registry) {
+        if (homePairs == null) {
+            homePairs = new HomePairs(this, registry);
+        }
+        return homePairs;
     }
 
     /** Returns the index in the event's changes of the last one that added or released a selected device. */

@@ -1,10 +1,13 @@
 package io.gridshed.core.dispatch;
 
 import io.gridshed.core.observation.DeviceObservations;
+import io.gridshed.core.observation.PowerMeasurement;
+import io.gridshed.core.observation.proto.EventAggregate;
 import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.RegionEvent;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,8 +35,8 @@ final class EventSampler {
         history = new AssignmentHistory(event, index, settings);
     }
 
-    /** Returns one sample per stratum. What another event selected is in neither arm, unless this one holds it now. */
-    List<StratumSample> sampleStrata(RoaringBitmap selectedByOthers) {
+    /** Adds one sample per stratum. What another event selected is in neither arm, unless this one holds it now. */
+    void sampleStrata(RoaringBitmap selectedByOthers, EventAggregate.Builder aggregate) {
         Strata strata = index.getStrata();
         List<StratumSampler> samplers = IntStream.range(0, strata.getStratumCount())
                 .mapToObj(i -> new StratumSampler(
@@ -42,6 +45,9 @@ final class EventSampler {
         BitSet assigned = index.toSlots(event.assignedDevices());
         BitSet selected = index.toSlots(event.selectedDevices());
         BitSet excluded = index.toSlots(selectedByOthers);
+        IntPredicate isInTreatedHome =
+                strata.createTreatedHomeFilter(reports.registry().getUnits().getHomes(), event.selectedDevices());
+        var controls = new BitSet();
         // One pass in index order reads the observations sequentially. A pass per stratum and arm misses the cache.
         strata.getCandidates().forEach((int deviceIndex) -> {
             int slot = index.getSlot(deviceIndex);
@@ -64,11 +70,21 @@ final class EventSampler {
                 sampler.addAssignedDevice(deviceIndex, change, history.getEffectiveMillis(change));
             } else if (selected.get(slot)) {
                 sampler.addReleasedDevice(deviceIndex, getLastChange(deviceIndex));
-            } else {
+            } else if (!isInTreatedHome.test(deviceIndex)) {
+                controls.set(slot);
                 sampler.addControlDevice(deviceIndex);
             }
         });
-        return samplers.stream().map(StratumSampler::getSample).toList();
+        List<StratumSample> samples =
+                samplers.stream().map(StratumSampler::getSample).toList();
+        samples.forEach(sample -> aggregate.addStrata(sample.toAggregate()));
+        index.getHomePairs(reports.registry())
+                .describeCovariance(
+                        samples,
+                        deviceIndex -> controls.get(index.getSlot(deviceIndex))
+                                ? reports.getMeasurement(deviceIndex)
+                                : PowerMeasurement.UNKNOWN,
+                        aggregate);
     }
 
     private long getLeaseExpiryMillis(int deviceIndex) {

@@ -8,12 +8,13 @@ import io.gridshed.core.selection.KeyedOrder;
 import io.gridshed.protocol.message.DeviceType;
 import java.util.ArrayList;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Draws the {@link Holdout} of a survey.
  *
- * <p>Each stratum holds out its unused members with the lowest keyed hash. Overlapping events use one key, so the smaller
+ * <p>Each block holds out its unused members with the lowest keyed hash. Overlapping events use one key, so the smaller
  * holdout is nearly a subset of the larger, and their union does not grow with the number of events.
  */
 final class HoldoutDraw {
@@ -31,31 +32,40 @@ final class HoldoutDraw {
 
     private HoldoutDraw() {}
 
-    /** Draws the holdout of each stratum from its members that are not {@code used}. */
+    /** Draws the holdout of each block from its members that are not {@code used}. */
     static Holdout drawHoldout(Strata strata, RandomizationUnits units, RoaringBitmap used, long key) {
         Multiset<DeviceType> typeCounts = EnumMultiset.create(DeviceType.class);
         for (int i = 0; i < strata.getStratumCount(); i++) {
             typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
         }
-        var order = new KeyedOrder(key);
+        var order = new KeyedOrder(key, units::getRankKey);
         var minimumDevices = new ArrayList<RoaringBitmap>();
         var emergencyDevices = new ArrayList<RoaringBitmap>();
-        for (int i = 0; i < strata.getStratumCount(); i++) {
-            int memberCount = strata.getMembers(i).getCardinality();
-            RoaringBitmap representatives = units.keepRepresentatives(strata.getMembers(i));
-            int unitCount = representatives.getCardinality();
+        for (int block = 0; block < strata.getBlockCount(); block++) {
+            RoaringBitmap members = strata.getBlockMembers(block);
+            int memberCount = members.getCardinality();
+            boolean isOfHomes = strata.streamBlockStrata(block).anyMatch(strata::isOfSharedHomes);
+            UnaryOperator<RoaringBitmap> keepRepresentatives =
+                    isOfHomes ? units.getHomes()::keepFirstMembers : units::keepRepresentatives;
+            RoaringBitmap unused = RoaringBitmap.andNot(members, used);
+            UnaryOperator<RoaringBitmap> expandToUnits = isOfHomes
+                    ? devices -> RoaringBitmap.and(unused, units.getHomes().expandToHomes(devices))
+                    : units::expandToUnits;
+            int unitCount = keepRepresentatives.apply(members).getCardinality();
             IntUnaryOperator countUnits =
                     deviceCount -> (int) Math.ceilDiv((long) deviceCount * unitCount, Math.max(1, memberCount));
             RoaringBitmap drawn = order.takeFirst(
-                    RoaringBitmap.andNot(representatives, used),
+                    keepRepresentatives.apply(unused),
                     Math.min(
                             unitCount / 2,
                             Math.max(MINIMUM_UNIT_COUNT, countUnits.applyAsInt(getMinimumCount(memberCount)))));
-            int emergencyCount =
-                    countUnits.applyAsInt(getEmergencyCount(memberCount, typeCounts.count(strata.getDeviceType(i))));
-            minimumDevices.add(units.expandToUnits(drawn));
+            int emergencyCount = countUnits.applyAsInt(strata.streamBlockStrata(block)
+                    .map(i -> getEmergencyCount(
+                            strata.getMembers(i).getCardinality(), typeCounts.count(strata.getDeviceType(i))))
+                    .sum());
+            minimumDevices.add(expandToUnits.apply(drawn));
             emergencyDevices.add(
-                    units.expandToUnits(order.takeFirst(drawn, Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount))));
+                    expandToUnits.apply(order.takeFirst(drawn, Math.max(EMERGENCY_STRATUM_COUNT, emergencyCount))));
         }
         return new Holdout(RoaringBitmap.or(minimumDevices.iterator()), RoaringBitmap.or(emergencyDevices.iterator()));
     }
@@ -69,6 +79,6 @@ final class HoldoutDraw {
     private static int getEmergencyCount(int memberCount, int typeCount) {
         long typeHoldoutCount = Math.min(Math.max(Math.round(EMERGENCY_FRACTION * typeCount), EMERGENCY_COUNT), (long)
                 (MAXIMUM_EMERGENCY_FRACTION * typeCount));
-        return (int) Math.ceilDiv(typeHoldoutCount * memberCount, typeCount);
+        return (int) Math.ceilDiv(typeHoldoutCount * memberCount, Math.max(1, typeCount));
     }
 }

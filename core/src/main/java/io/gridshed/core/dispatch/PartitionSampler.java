@@ -46,9 +46,7 @@ final class PartitionSampler {
         usedByOthers.andNot(index.findLastReleased(event, state.getShadows(), usedByOthers));
 
         var aggregate = EventAggregate.newBuilder();
-        new EventSampler(event, index, reports, creationLogIndex, settings)
-                .sampleStrata(usedByOthers)
-                .forEach(sample -> aggregate.addStrata(sample.toAggregate()));
+        new EventSampler(event, index, reports, creationLogIndex, settings).sampleStrata(usedByOthers, aggregate);
         thermostatActivity.addReports(
                 findControlThermostats(event, index.getStrata(), usedByOthers), reports, settings, aggregate);
         return aggregate.build();

@@ -33,7 +33,7 @@ public final class PowerProfiler {
         if (!usedDevices.get(deviceIndex)) {
             int ratedWatts = registry.getRatedWatts(deviceIndex);
             addSums(
-                    SurveyCells.clearUsageLevel(SurveyCells.findCell(registry, deviceIndex, 0)),
+                    SurveyCells.clearUsageLevel(SurveyCells.findOwnCell(registry, deviceIndex, 0)),
                     ratedWatts,
                     LoadSurveyor.getControllableWatts(registry.getDeviceType(deviceIndex), ratedWatts, powerWatts));
         }

@@ -40,8 +40,8 @@ public final class ReboundMeter {
             DispatchSettings settings) {
         var index = new EventIndex(event.design(), Strata.fromDesign(event.design()));
         Strata strata = index.getStrata();
-        List<StratumSample> samples = EventSample.combinePartitions(
-                        event, strata, observations.sampleEvent(event, nowMillis), settings)
+        var partitions = observations.sampleEvent(event, nowMillis);
+        List<StratumSample> samples = EventSample.combinePartitions(event, strata, partitions, settings)
                 .strata();
         var _ = OpenLoopStrata.imputeReports(event, index, samples, model, nowMillis, settings);
         // Later events may take the selected devices, or the controls, which are no longer held out.
@@ -50,7 +50,12 @@ public final class ReboundMeter {
                 .mapToInt(sample -> sample.coveredTreatedCount)
                 .sum();
         Optional<ShedEstimate> estimate = ShedEstimate.combineStrata(
-                        strata, samples, StratumResponse.createPriors(event.design(), strata, _ -> 1), 0, 0)
+                        strata,
+                        samples,
+                        StratumResponse.createPriors(event.design(), strata, _ -> 1),
+                        index.getHomePairs(observations.state().getRegistry()).estimateVariance(partitions),
+                        0,
+                        0)
                 .filter(_ -> 2 * comparedCount >= event.selectedDevices().getCardinality());
         RoundMeasurement.Builder measurement = RoundMeasurement.newBuilder()
                 .setTimeMillis(nowMillis)

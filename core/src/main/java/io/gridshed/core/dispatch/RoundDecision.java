@@ -128,7 +128,7 @@ final class RoundDecision {
     }
 
     RoaringBitmap takeAdditions(EventIndex index) {
-        return pools.takeAdditions(index, additions);
+        return pools.takeAdditions(index, supply, additions);
     }
 
     RoaringBitmap takeReleases(EventIndex index) {

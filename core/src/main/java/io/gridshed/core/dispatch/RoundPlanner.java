@@ -335,7 +335,12 @@ public final class RoundPlanner {
         // A command that cannot be replaced stays, in case its device returns.
         boolean canReplace = overdueWatts <= supply.getCapacityWatts();
         Optional<ShedEstimate> estimate = ShedEstimate.combineStrata(
-                index.getStrata(), samples, responses, departedWatts, canReplace ? overdueWatts : 0);
+                index.getStrata(),
+                samples,
+                responses,
+                index.getHomePairs(state.getRegistry()).estimateVariance(partitions),
+                departedWatts,
+                canReplace ? overdueWatts : 0);
         return new RoundInputs(
                 selection,
                 pools,

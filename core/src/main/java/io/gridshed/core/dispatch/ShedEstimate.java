@@ -36,12 +36,13 @@ record ShedEstimate(
             Strata strata,
             List<StratumSample> samples,
             List<StratumResponse> responses,
+            double homePairVariance,
             double departedWatts,
             double withdrawnWatts) {
         double shedWatts = 0;
         double estimatedWatts = 0;
         double silentWatts = 0;
-        double variance = 0;
+        double variance = homePairVariance;
         double pendingWatts = 0;
         long treatedCount = 0;
         long reportingCount = 0;

@@ -2,6 +2,7 @@ package io.gridshed.core.dispatch;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.device.SharedHomes;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
@@ -10,17 +11,25 @@ import io.gridshed.core.selection.StratumCodes;
 import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.core.selection.Telemetry;
 import io.gridshed.protocol.message.DeviceType;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The candidates of an event by stratum, decoded from its design. Thread-safe; the bitmaps must not be modified. */
+/**
+ * The candidates of an event by stratum, decoded from its design. Devices are drawn by block: the strata of shared homes that have
+ * the same levels are one, and any other stratum is its own. Thread-safe; the bitmaps must not be modified.
+ */
 public final class Strata {
     /** Below this many candidates, intersecting a set with each stratum takes less time than building the codes. */
     private static final int MIN_CODED_COUNT = 50_000;
@@ -29,6 +38,10 @@ public final class Strata {
     private final EventDesign design;
     private final RoaringBitmap candidates = new RoaringBitmap();
     private final List<RoaringBitmap> members = new ArrayList<>();
+    private final List<IntList> blockStrata = new ArrayList<>();
+    private final List<RoaringBitmap> blockMembers = new ArrayList<>();
+    private final IntList blockIndexes = new IntArrayList();
+    private final Map<LevelRange, Integer> homeBlockIndexes = new LinkedHashMap<>();
     private final LongList surveyMillis = new LongArrayList();
 
     private Strata(EventDesign design, UnaryOperator<RoaringBitmap> filterDevices) {
@@ -42,6 +55,20 @@ public final class Strata {
             planes = next.getStratumBitPlanesList();
         }
         decodeSurvey(planes, filterDevices, design.getStrataCount() - members.size(), timeMillis);
+        for (int i = 0; i < members.size(); i++) {
+            int block = isOfSharedHomes(i)
+                    ? homeBlockIndexes.computeIfAbsent(
+                            LevelRange.fromStratum(design.getStrata(i)), _ -> blockStrata.size())
+                    : blockStrata.size();
+            if (block == blockStrata.size()) {
+                blockStrata.add(new IntArrayList());
+                blockMembers.add(members.get(i));
+            } else {
+                blockMembers.set(block, RoaringBitmap.or(blockMembers.get(block), members.get(i)));
+            }
+            blockStrata.get(block).add(i);
+            blockIndexes.add(block);
+        }
     }
 
     public static Strata fromDesign(EventDesign design) {
@@ -64,6 +91,40 @@ public final class Strata {
 
     public RoaringBitmap getMembers(int stratumIndex) {
         return members.get(stratumIndex);
+    }
+
+    int getBlockCount() {
+        return blockStrata.size();
+    }
+
+    public int getBlockIndex(int stratumIndex) {
+        return blockIndexes.getInt(stratumIndex);
+    }
+
+    public IntStream streamBlockStrata(int blockIndex) {
+        return blockStrata.get(blockIndex).intStream();
+    }
+
+    RoaringBitmap getBlockMembers(int blockIndex) {
+        return blockMembers.get(blockIndex);
+    }
+
+    /** Returns whether the event draws homes. The events of releases up to f5ea7f3c drew each device by itself. */
+    public boolean hasSharedHomes() {
+        return !homeBlockIndexes.isEmpty();
+    }
+
+    public boolean isOfSharedHomes(int stratumIndex) {
+        return design.getStrata(stratumIndex).getFirstCell() >= SurveyCells.FIRST_HOME_CELL;
+    }
+
+    List<LevelRange> listHomeBlocks() {
+        return List.copyOf(homeBlockIndexes.keySet());
+    }
+
+    /** Returns a test of whether a device's home is treated. Such a device is no control, even if it was never selected. */
+    public IntPredicate createTreatedHomeFilter(SharedHomes homes, RoaringBitmap selected) {
+        return hasSharedHomes() ? homes.createMemberFilter(selected) : _ -> false;
     }
 
     /**

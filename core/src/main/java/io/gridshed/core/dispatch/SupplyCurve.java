@@ -2,6 +2,8 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.dispatch.proto.CapacityQuote;
 import io.gridshed.core.dispatch.proto.SupplyPoint;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleFunction;
@@ -22,6 +24,7 @@ public final class SupplyCurve {
      * @param holdoutCount available members in the minimum holdout of any event
      * @param reserveCount those of them that the event may select as an emergency
      * @param yieldWatts the expected shed of one more device
+     * @param blockIndex equal for the strata that are drawn together, and so supply the same share of their members
      */
     record StratumSupply(
             int selectedCount,
@@ -30,7 +33,22 @@ public final class SupplyCurve {
             int holdoutCount,
             int reserveCount,
             double yieldWatts,
-            boolean isRecentlyUsed) {
+            boolean isRecentlyUsed,
+            int blockIndex) {
+        /** Returns the supply of both strata of a block. */
+        StratumSupply addSupply(StratumSupply other) {
+            double weight = (double) other.getPoolCount() / Math.max(1, getPoolCount() + other.getPoolCount());
+            return new StratumSupply(
+                    selectedCount + other.selectedCount,
+                    unusedCount + other.unusedCount,
+                    reusableCount + other.reusableCount,
+                    holdoutCount + other.holdoutCount,
+                    reserveCount + other.reserveCount,
+                    yieldWatts + weight * (other.yieldWatts - yieldWatts),
+                    isRecentlyUsed,
+                    blockIndex);
+        }
+
         int getPoolCount() {
             return selectedCount + unusedCount + holdoutCount;
         }
@@ -55,6 +73,7 @@ public final class SupplyCurve {
     }
 
     private final List<StratumSupply> strata;
+    private final Int2ObjectMap<StratumSupply> blocks = new Int2ObjectOpenHashMap<>();
     private final int tierCount;
     private final double minimumYieldWatts;
     private final double maximumYieldWatts;
@@ -62,6 +81,9 @@ public final class SupplyCurve {
     /** @param isProvisional whether more candidates are about to report, so that no stratum should pass four fifths */
     SupplyCurve(List<StratumSupply> strata, boolean isProvisional) {
         this.strata = strata;
+        strata.stream()
+                .filter(stratum -> stratum.yieldWatts() > 0)
+                .forEach(stratum -> blocks.merge(stratum.blockIndex(), stratum, StratumSupply::addSupply));
         tierCount = isProvisional ? Tier.ALL_TO_HOLDOUT.ordinal() : Tier.values().length;
         var yields = strata.stream()
                 .mapToDouble(StratumSupply::yieldWatts)
@@ -84,6 +106,10 @@ public final class SupplyCurve {
             previous = point;
         }
         return previous.getDeviceCount();
+    }
+
+    boolean hasYield(int stratumIndex) {
+        return strata.get(stratumIndex).yieldWatts() > 0;
     }
 
     double getCapacityWatts() {
@@ -194,14 +220,17 @@ public final class SupplyCurve {
             if (stratum.yieldWatts() <= 0) {
                 continue;
             }
-            // Below half, the selected share of a stratum is proportional to its yield.
+            StratumSupply block = blocks.get(stratum.blockIndex());
+            // Below half, the selected share of a block is proportional to its yield.
             double halfProgress =
                     getProgress(position, stratum.isRecentlyUsed() ? Tier.ALL_TO_HALF : Tier.LEAST_USED_TO_HALF);
             double level = halfProgress / (halfProgress * minimumYieldWatts + (1 - halfProgress) * maximumYieldWatts);
-            double fraction = FIRST_TIER_FRACTION * Math.min(1, level * stratum.yieldWatts())
+            double fraction = FIRST_TIER_FRACTION * Math.min(1, level * block.yieldWatts())
                     + (SECOND_TIER_FRACTION - FIRST_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_FOUR_FIFTHS)
                     + (1 - SECOND_TIER_FRACTION) * getProgress(position, Tier.ALL_TO_HOLDOUT);
-            allocation.unusedCounts()[i] = stratum.countUnusedUpTo(fraction)
+            allocation.unusedCounts()[i] = (int) Math.round((double) block.countUnusedUpTo(fraction)
+                            * stratum.unusedCount()
+                            / Math.max(1, block.unusedCount()))
                     + (int) Math.round(stratum.reserveCount() * getProgress(position, Tier.EMERGENCY));
             allocation.reusedCounts()[i] =
                     (int) Math.round(stratum.reusableCount() * getProgress(position, Tier.REUSED));

@@ -85,11 +85,8 @@ final class SurveyCache {
         long holdoutKey = overlaps.getHoldoutKey();
         long unstartedCount = overlaps.getUnstartedCount();
         CandidateScan scan = CandidateScan.scanScope(state, overlaps, spec, new RoaringBitmap(), nowMillis);
-        var entry = new Entry(
-                spec.getScope(),
-                unstartedCount,
-                table,
-                CandidateSurvey.takeSurvey(state, scan, holdoutKey, CandidateSurvey.ClassSize.ZERO));
+        var entry =
+                new Entry(spec.getScope(), unstartedCount, table, CandidateSurvey.takeSurvey(state, scan, holdoutKey));
         if (isWholeRegion(spec)) {
             regionEntry = entry;
         } else if (EventPriorities.isPreview(spec)) {

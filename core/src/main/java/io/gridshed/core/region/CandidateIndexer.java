@@ -2,8 +2,10 @@ package io.gridshed.core.region;
 
 import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.DeviceSets;
@@ -11,6 +13,7 @@ import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.SurveyCells;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Computes one block of the {@link CandidateTable} from the registry, the restrictions and the events. */
@@ -20,6 +23,7 @@ final class CandidateIndexer {
     private final RoaringBitmap range;
     private final DeviceSets sets = DeviceSets.createEmpty();
     private final ByteString cells;
+    private final ImmutableIntArray rankKeys;
 
     /**
      * @param blockIndex of a block that has a device
@@ -36,6 +40,7 @@ final class CandidateIndexer {
                     .or(RoaringBitmap.and(
                             range, data.candidates.getTable().sets().eligible()));
             cells = data.candidates.getTable().getCellBlock(blockIndex);
+            rankKeys = data.candidates.getTable().getRankKeyBlock(blockIndex);
             return;
         }
         var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis);
@@ -43,10 +48,34 @@ final class CandidateIndexer {
         sets.eligible().or(sets.used());
         ByteBuffer buffer =
                 ByteBuffer.allocate(useCounts.length * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        for (int offset = 0; offset < useCounts.length; offset++) {
-            buffer.putChar((char) SurveyCells.findCell(data.registry, firstDeviceIndex + offset, useCounts[offset]));
+        IntUnaryOperator getUseCount = deviceIndex -> deviceIndex / BLOCK_SIZE == blockIndex
+                ? useCounts[deviceIndex - firstDeviceIndex]
+                : countUses(data, deviceIndex);
+        RandomizationUnits units = data.registry.getUnits();
+        var keys = ImmutableIntArray.builder(useCounts.length);
+        boolean hasSharedKeys = false;
+        for (int deviceIndex = firstDeviceIndex; deviceIndex < firstDeviceIndex + useCounts.length; deviceIndex++) {
+            buffer.putChar((char) SurveyCells.findCell(
+                    data.registry,
+                    deviceIndex,
+                    SurveyCells.findOwnCell(data.registry, deviceIndex, getUseCount.applyAsInt(deviceIndex)),
+                    getUseCount));
+            int key = units.getRankKey(deviceIndex);
+            keys.add(key);
+            hasSharedKeys |= key != deviceIndex;
         }
         cells = UnsafeByteOperations.unsafeWrap(buffer.array());
+        rankKeys = hasSharedKeys ? keys.build() : ImmutableIntArray.of();
+    }
+
+    private static int countUses(RegionData data, int deviceIndex) {
+        return (int) data.events.getUnfinishedEvents().stream()
+                .filter(tracked -> tracked.event().periods().devices().contains(deviceIndex))
+                .count();
+    }
+
+    ImmutableIntArray getRankKeys() {
+        return rankKeys;
     }
 
     RoaringBitmap getRange() {
@@ -67,8 +96,14 @@ final class CandidateIndexer {
         int otherCellCount = 0;
         ByteBuffer committed = table.getCellBlock(blockIndex).asReadOnlyByteBuffer();
         for (ByteBuffer computed = cells.asReadOnlyByteBuffer(); computed.hasRemaining(); ) {
+            int offset = computed.position() / Character.BYTES;
+            int rankKey = rankKeys.isEmpty() ? firstDeviceIndex + offset : rankKeys.get(offset);
             char cell = computed.getChar();
-            otherCellCount += committed.hasRemaining() && committed.getChar() == cell ? 0 : 1;
+            otherCellCount += committed.hasRemaining()
+                            && committed.getChar() == cell
+                            && table.getRankKey(firstDeviceIndex + offset) == rankKey
+                    ? 0
+                    : 1;
         }
         return new CandidateTable.Staleness(
                 stale.getCardinality() + otherCellCount,

@@ -5,6 +5,7 @@ import static com.google.common.collect.ImmutableList.toImmutableList;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlResult;
@@ -52,6 +53,8 @@ final class CandidateStore {
                     "A presence entry has blocks=" + blockIndexes + ", but blockCount=" + cellBlocks.length);
         }
         Arrays.setAll(cellBlocks, table::getCellBlock);
+        var rankKeyBlocks = new ImmutableIntArray[cellBlocks.length];
+        Arrays.setAll(rankKeyBlocks, table::getRankKeyBlock);
         var range = new RoaringBitmap();
         DeviceSets indexed = DeviceSets.createEmpty();
         for (int blockIndex : blockIndexes) {
@@ -61,6 +64,7 @@ final class CandidateStore {
                     context.timeMillis(),
                     entry.getReindexedBlocksList().contains(blockIndex));
             cellBlocks[blockIndex] = indexer.getCells();
+            rankKeyBlocks[blockIndex] = indexer.getRankKeys();
             indexed = indexed.replaceRange(indexer.getRange(), indexer.getSets());
             range.or(indexer.getRange());
         }
@@ -70,7 +74,12 @@ final class CandidateStore {
                 changeSet(known.reportingDevices(), entry.getReportingDevices(), entry.getSilentDevices()),
                 changeSet(known.disqualifiedDevices(), entry.getDisqualifiedDevices(), entry.getQualifiedDevices()),
                 entry.hasPower() ? entry.getPower() : known.power());
-        addVersion(new CandidateTable(context.logIndex(), presence, sets, ImmutableList.copyOf(cellBlocks)));
+        addVersion(new CandidateTable(
+                context.logIndex(),
+                presence,
+                sets,
+                ImmutableList.copyOf(cellBlocks),
+                ImmutableList.copyOf(rankKeyBlocks)));
         return context.createResult().build();
     }
 
@@ -83,6 +92,10 @@ final class CandidateStore {
     }
 
     void restoreTable(StoredCandidateTable stored) {
+        var rankKeyBlocks = new ImmutableIntArray[stored.getCellBlocksCount()];
+        Arrays.setAll(rankKeyBlocks, table::getRankKeyBlock);
+        stored.getRankKeyBlocksList()
+                .forEach(block -> rankKeyBlocks[block.getBlockIndex()] = ImmutableIntArray.copyOf(block.getKeysList()));
         addVersion(new CandidateTable(
                 stored.getLogIndex(),
                 new Presence(
@@ -93,7 +106,8 @@ final class CandidateStore {
                 IntStream.range(0, stored.getCellBlocksCount())
                         .mapToObj(i ->
                                 stored.getCellBlocks(i).isEmpty() ? table.getCellBlock(i) : stored.getCellBlocks(i))
-                        .collect(toImmutableList())));
+                        .collect(toImmutableList()),
+                ImmutableList.copyOf(rankKeyBlocks)));
     }
 
     private void addVersion(CandidateTable version) {
@@ -120,6 +134,10 @@ final class CandidateStore {
         for (int i = 0; i < version.cellBlocks().size(); i++) {
             ByteString cells = version.getCellBlock(i);
             stored.addCellBlocks(cells.equals(predecessor.getCellBlock(i)) ? ByteString.EMPTY : cells);
+            if (!version.getRankKeyBlock(i).equals(predecessor.getRankKeyBlock(i))) {
+                version.getRankKeyBlock(i)
+                        .forEach(stored.addRankKeyBlocksBuilder().setBlockIndex(i)::addKeys);
+            }
         }
         return SnapshotPart.newBuilder().setCandidateTable(stored).build();
     }

@@ -1,6 +1,7 @@
 package io.gridshed.core.selection;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -12,17 +13,23 @@ import org.roaringbitmap.RoaringBitmap;
  * @param logIndex of the presence entry that created this version, or 0
  * @param cellBlocks for each {@link #BLOCK_SIZE} device indexes, their {@link SurveyCells} as 16-bit little-endian
  *     values. A block is shorter, or empty, if it was indexed before its last device was enrolled.
+ * @param rankKeyBlocks likewise, the keys of their {@link KeyedOrder}. A block is empty if each key is the device's index.
  */
-public record CandidateTable(long logIndex, Presence presence, DeviceSets sets, ImmutableList<ByteString> cellBlocks) {
+public record CandidateTable(
+        long logIndex,
+        Presence presence,
+        DeviceSets sets,
+        ImmutableList<ByteString> cellBlocks,
+        ImmutableList<ImmutableIntArray> rankKeyBlocks) {
     public static final int BLOCK_SIZE = 1 << 16;
 
     public static final CandidateTable EMPTY =
-            new CandidateTable(0, Presence.NONE, DeviceSets.createEmpty(), ImmutableList.of());
+            new CandidateTable(0, Presence.NONE, DeviceSets.createEmpty(), ImmutableList.of(), ImmutableList.of());
 
     /**
      * How far one block lags the state.
      *
-     * @param registryCount the cells and eligibilities that differ
+     * @param registryCount the cells, rank keys and eligibilities that differ
      * @param setCount the devices that differ in one of the {@link DeviceSets}
      */
     public record Staleness(int registryCount, int setCount) {}
@@ -30,6 +37,16 @@ public record CandidateTable(long logIndex, Presence presence, DeviceSets sets, 
     /** Returns no bytes for a block that was never indexed. */
     public ByteString getCellBlock(int blockIndex) {
         return blockIndex < cellBlocks.size() ? cellBlocks.get(blockIndex) : ByteString.EMPTY;
+    }
+
+    public ImmutableIntArray getRankKeyBlock(int blockIndex) {
+        return blockIndex < rankKeyBlocks.size() ? rankKeyBlocks.get(blockIndex) : ImmutableIntArray.of();
+    }
+
+    public int getRankKey(int deviceIndex) {
+        ImmutableIntArray block = getRankKeyBlock(deviceIndex / BLOCK_SIZE);
+        int offset = deviceIndex & (BLOCK_SIZE - 1);
+        return offset < block.length() ? block.get(offset) : deviceIndex;
     }
 
     /** Returns the number of devices that have a cell. */

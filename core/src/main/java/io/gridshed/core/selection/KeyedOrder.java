@@ -3,47 +3,56 @@ package io.gridshed.core.selection;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
-/** A pseudo-random order of all device indexes: ascending by a hash of the key and the index. */
-public record KeyedOrder(long key) {
+/**
+ * A pseudo-random order of all devices: ascending by a hash of {@code key} and the device's rank key.
+ *
+ * @param rankKeys by device index; equal for the devices of a home or a vendor's group, which so have one rank
+ */
+public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
     /** Logged rounds depend on {@link #getRank}. Another hash needs another version, and this one must stay. */
     static final int HASH_VERSION = 1;
 
     private static final int BATCH_SIZE = 256;
 
     /** Returns the order of an event's additions and releases. It is independent of other uses of {@code orderKey}. */
-    public static KeyedOrder fromOrderKey(long orderKey) {
-        return new KeyedOrder(mixBits(~orderKey));
+    public static KeyedOrder fromOrderKey(long orderKey, IntUnaryOperator rankKeys) {
+        return new KeyedOrder(mixBits(~orderKey), rankKeys);
     }
 
     /** Returns a value that is uniform over the non-negative longs. */
     long getRank(int deviceIndex) {
-        return mixBits(key + deviceIndex) >>> 1;
+        return mixBits(key + rankKeys.applyAsInt(deviceIndex)) >>> 1;
     }
 
     /** Returns a new bitmap of the first {@code count} of {@code devices}, or all if there are fewer. */
     public RoaringBitmap takeFirst(RoaringBitmap devices, int count) {
-        return takeFirstOfEach(_ -> devices, new int[] {count});
+        return takeFirstOfEach(_ -> devices, new int[] {count}, /* includesTies= */ false);
     }
 
-    /** Returns a new bitmap with the first {@code counts[i]} devices of each group {@code i}. The groups are disjoint. */
-    public RoaringBitmap takeFirstOfEach(IntFunction<RoaringBitmap> getGroup, int[] counts) {
+    /**
+     * Returns a new bitmap with the first {@code counts[i]} devices of each group {@code i}. The groups are disjoint.
+     *
+     * @param includesTies whether to add the further devices with the rank of a group's last one
+     */
+    public RoaringBitmap takeFirstOfEach(IntFunction<RoaringBitmap> getGroup, int[] counts, boolean includesTies) {
         var takenWords = new long[0];
         for (int i = 0; i < counts.length; i++) {
             RoaringBitmap group = counts[i] == 0 ? new RoaringBitmap() : getGroup.apply(i);
             if (!group.isEmpty()) {
                 takenWords = Longs.ensureCapacity(takenWords, group.last() / Long.SIZE + 1, BATCH_SIZE);
-                markFirst(group, Math.min(counts[i], group.getCardinality()), takenWords);
+                markFirst(group, Math.min(counts[i], group.getCardinality()), includesTies, takenWords);
             }
         }
         return BitSetUtil.bitmapOf(takenWords);
     }
 
     /** Sorts only the ranks within five standard deviations of the expected boundary, and widens that range if it must. */
-    private void markFirst(RoaringBitmap devices, int count, long[] takenWords) {
+    private void markFirst(RoaringBitmap devices, int count, boolean includesTies, long[] takenWords) {
         double ranksPerDevice = 0x1p63 / devices.getCardinality();
         var batch = new int[BATCH_SIZE];
         for (double margin = 5 * Math.sqrt(count); ; margin *= 2) {
@@ -55,7 +64,13 @@ public record KeyedOrder(long key) {
                 missingCount -= markBatch(batch, iterator.nextBatch(batch), lowRank, highRank, takenWords, between);
             }
             if (missingCount >= 0 && missingCount <= between.size()) {
-                between.unstableSort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
+                between.sort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
+                while (includesTies
+                        && missingCount > 0
+                        && missingCount < between.size()
+                        && getRank(between.getInt(missingCount)) == getRank(between.getInt(missingCount - 1))) {
+                    missingCount++;
+                }
                 between.intStream().limit(missingCount).forEach(index -> takenWords[index / Long.SIZE] |= 1L << index);
                 return;
             }

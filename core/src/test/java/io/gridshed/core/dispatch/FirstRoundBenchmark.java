@@ -4,10 +4,11 @@ import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.RoundExpander;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Times each step of a regional event on one thread, without replication. The first event follows only the warm-up that
- * a node does. The argument is the device count.
+ * a node does. The arguments are the device count and, optionally, the mean number of devices per home.
  */
 public final class FirstRoundBenchmark {
     private static final int EVENT_COUNT = 6;
@@ -23,19 +24,22 @@ public final class FirstRoundBenchmark {
 
     public static void main(String[] arguments) {
         var benchmark = new FirstRoundBenchmark();
-        benchmark.enrollDevices(Integer.parseInt(arguments[0]));
+        benchmark.enrollDevices(
+                Integer.parseInt(arguments[0]), arguments.length > 1 ? Double.parseDouble(arguments[1]) : 1);
         DispatchWarmUp.runEvents(DispatchSettings.DEFAULT, 40_000, benchmark.region.nowMillis);
         for (int i = 0; i < EVENT_COUNT; i++) {
             benchmark.runEvent("E" + i);
         }
     }
 
-    private void enrollDevices(int deviceCount) {
+    private void enrollDevices(int deviceCount, double devicesPerHome) {
         var random = new SplittableRandom(1);
+        var homeNumber = new AtomicInteger();
         for (int enrolledCount = 0; enrolledCount < deviceCount; enrolledCount += BATCH_SIZE) {
             region.enrollDevices(
                     Math.min(BATCH_SIZE, deviceCount - enrolledCount),
                     (device, _) -> device.setDeviceType(DEVICE_TYPES[random.nextInt(DEVICE_TYPES.length)])
+                            .setHomeId("h" + homeNumber.addAndGet(random.nextDouble(devicesPerHome) < 1 ? 1 : 0))
                             .setRatedWatts(random.nextInt(3000, 5000)));
         }
     }

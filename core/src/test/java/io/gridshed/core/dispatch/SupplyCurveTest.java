@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 class SupplyCurveTest {
     private final SupplyCurve curve = new SupplyCurve(
             List.of(
-                    new StratumSupply(0, 9800, 0, 200, 0, 1000, false),
-                    new StratumSupply(0, 9800, 0, 200, 0, 250, false),
-                    new StratumSupply(0, 9800, 0, 200, 0, 1000, true)),
+                    new StratumSupply(0, 9800, 0, 200, 0, 1000, false, 0),
+                    new StratumSupply(0, 9800, 0, 200, 0, 250, false, 1),
+                    new StratumSupply(0, 9800, 0, 200, 0, 1000, true, 2)),
             false);
 
     @Test
@@ -35,7 +35,7 @@ class SupplyCurveTest {
 
     @Test
     void reusesReleasedDevicesBeforeHoldoutFallsUnderOneFifth() {
-        var allocation = new SupplyCurve(List.of(new StratumSupply(7000, 2800, 500, 200, 0, 1000, false)), false)
+        var allocation = new SupplyCurve(List.of(new StratumSupply(7000, 2800, 500, 200, 0, 1000, false, 0)), false)
                 .allocateWatts(1200 * 1000);
 
         assertThat(allocation.unusedCounts()).containsExactly(1000);

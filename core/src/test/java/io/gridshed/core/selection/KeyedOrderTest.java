@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
@@ -13,7 +14,7 @@ class KeyedOrderTest {
 
     @Test
     void takesExactlyAPrefixOfTheSortedOrder() {
-        KeyedOrder order = KeyedOrder.fromOrderKey(7);
+        KeyedOrder order = KeyedOrder.fromOrderKey(7, IntUnaryOperator.identity());
         RoaringBitmap devices = RoaringBitmap.bitmapOfRange(60_000, 80_000);
         List<Integer> sorted = devices.stream()
                 .boxed()
@@ -34,7 +35,7 @@ class KeyedOrderTest {
     void findsTheFirstDeviceEvenIfItsRankIsFarFromTheExpectedOne() {
         // For about one key in 1,250, no rank of the 20 lies in the range that is sorted first.
         for (int key = 0; key < 20_000; key++) {
-            KeyedOrder order = KeyedOrder.fromOrderKey(key);
+            KeyedOrder order = KeyedOrder.fromOrderKey(key, IntUnaryOperator.identity());
             assertThat(order.takeFirst(MEMBERS, 1).toArray()).isEqualTo(new int[] {
                 MEMBERS.stream()
                         .boxed()
@@ -48,7 +49,7 @@ class KeyedOrderTest {
     void selectsEveryMemberEquallyOftenOverKeys() {
         var selectionCounts = new int[20];
         for (int key = 0; key < 10_000; key++) {
-            KeyedOrder.fromOrderKey(key)
+            KeyedOrder.fromOrderKey(key, IntUnaryOperator.identity())
                     .takeFirst(MEMBERS, 5)
                     .forEach((int deviceIndex) -> selectionCounts[deviceIndex - 100]++);
         }
@@ -59,7 +60,8 @@ class KeyedOrderTest {
 
     @Test
     void selectsNeighborsIndependently() {
-        RoaringBitmap selected = KeyedOrder.fromOrderKey(1).takeFirst(RoaringBitmap.bitmapOfRange(0, 400_000), 100_000);
+        RoaringBitmap selected = KeyedOrder.fromOrderKey(1, IntUnaryOperator.identity())
+                .takeFirst(RoaringBitmap.bitmapOfRange(0, 400_000), 100_000);
 
         // Devices of one home or feeder have related indexes. The mean is 25,000 and the standard deviation 119.
         for (int distance : List.of(1, 2, 3, 64, 720)) {
@@ -71,7 +73,8 @@ class KeyedOrderTest {
     @Test
     void keepsTheRanksOfHashVersion1() {
         assertThat(KeyedOrder.HASH_VERSION).isOne();
-        assertThat(new KeyedOrder(0).getRank(1)).isEqualTo(0xb456bcfc34c2cb2cL >>> 1);
-        assertThat(KeyedOrder.fromOrderKey(-2).key()).isEqualTo(0xb456bcfc34c2cb2cL);
+        assertThat(new KeyedOrder(0, IntUnaryOperator.identity()).getRank(1)).isEqualTo(0xb456bcfc34c2cb2cL >>> 1);
+        assertThat(KeyedOrder.fromOrderKey(-2, IntUnaryOperator.identity()).key())
+                .isEqualTo(0xb456bcfc34c2cb2cL);
     }
 }

@@ -11,6 +11,7 @@ import io.gridshed.core.region.proto.RoundEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,8 @@ class RoundExpansionTest {
             RoaringBitmap surveyed = drawDevices();
             EventDesign design = drawSurvey(surveyed);
             RoundEntry.Builder planned = RoundEntry.newBuilder()
-                    .setAddedDevices(Bitmaps.encodeBitmap(drawPrefix(KeyedOrder.fromOrderKey(0), drawDevices())))
+                    .setAddedDevices(Bitmaps.encodeBitmap(
+                            drawPrefix(KeyedOrder.fromOrderKey(0, IntUnaryOperator.identity()), drawDevices())))
                     .setReleasedDevices(Bitmaps.encodeBitmap(drawDevices()));
             if (trial % 3 == 0) {
                 planned.setDesign(design);
@@ -67,7 +69,7 @@ class RoundExpansionTest {
         List<RoaringBitmap> sets = originals.stream().map(copySet).toList();
         var presence = new Presence(sets.get(5), sets.get(6), Presence.NONE.power());
         return new RoundBasis(
-                new CandidateTable(1, presence, DeviceSets.fromList(sets), ImmutableList.of(cells)),
+                new CandidateTable(1, presence, DeviceSets.fromList(sets), ImmutableList.of(cells), ImmutableList.of()),
                 design,
                 sets.get(7),
                 sets.get(8));
@@ -110,7 +112,7 @@ class RoundExpansionTest {
     }
 
     private EventDesign drawSurvey(RoaringBitmap surveyed) {
-        var order = new KeyedOrder(random.nextLong());
+        var order = new KeyedOrder(random.nextLong(), IntUnaryOperator.identity());
         RoaringBitmap holdout = drawPrefix(order, surveyed);
         RoaringBitmap lowPlane = RoaringBitmap.and(surveyed, drawDevices());
         EventDesign.Builder survey = EventDesign.newBuilder()
