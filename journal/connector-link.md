@@ -51,5 +51,5 @@ Each is one run, on a shared machine with a load average of up to 400.
 | `relay-faults.yaml` | No violation |
 | `mixed-fleet.yaml --device-count 30000 --set cluster.center_nodes=1` | Reach p95 of the submit: 1.5 to 1.6 s for CoAP, MQTT and OCPP, 32 s for the cloud. From the tenth minute, 12 of 16 were within 5% of the target, and the other four 5.5 to 5.8% above it. The result was 3.1% low. The run's own checker, which had no bounds for vendors yet, found 40 violations of P4; with those bounds the same history has none |
 
-The five sampled violations of P7 were chargers with 1 Wh too much. The suspected cause is that `RegisterSeries` takes the first sample within 3 s
-after a boundary as its register, such as one at a reconnect. `mixed-fleet.yaml` has not run at its full size.
+The five sampled violations of P7 were chargers with 1 Wh too much. `RegisterSeries` then took the first sample within 3 s
+after a boundary as its register, such as one at a reconnect; see [the redesign](ocpp.md#registers-before-readings). `mixed-fleet.yaml` has not run at its full size.

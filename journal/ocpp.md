@@ -10,7 +10,7 @@ and some firmware ignores it. Meters report running totals, and a charger delete
 1. A profile is written only on an idle connection, from the directive as read at that write. A directive is confirmed only by the result of its own call.
 2. On any clock that passed verification, a profile ends before its lease.
 3. A charger gets 0 A only after a profile has expired on it or its model.
-4. Each reading is the difference of two registers, and starts from the stored one. A boundary's sample is answered only when it is stored.
+4. Each reading is the difference of two stored registers, and a boundary's first stored register is final. It is an aligned sample, or is flagged as an estimate. A boundary's sample is answered only when it is stored.
 
 ## Decisions
 
@@ -23,15 +23,29 @@ and some firmware ignores it. Meters report running totals, and a charger delete
 | The last register | In the reading's sequence number: atomic, but a query of segments at each connect, and no run compression | A table in the readings log. A load is an entry too, so it needs no barrier and works through a non-voter |
 | Naming a command in the history | A `DataTransfer` before each profile: it doubles the round trips that the simulator measures | The message identifier |
 
-A register commits after its readings, in its own entry. If a process dies between the two, the next one derives the same reading from the repeated sample. For an interpolated boundary it may
-use other samples, and the two estimated intervals then miss the meter's total by the difference between the interpolations.
+### Registers before readings
+
+The first design stored readings, and then only the latest register. It had three defects, which `SampleOrderTest` shows in 100 seeds each:
+
+| Defect | Cause | Failing seeds |
+|---|---|---|
+| A new aligned sample before the queued ones lost them | One register was a watermark, from which "all earlier ones are stored" was inferred | 100 |
+| Readings were off by a few Wh | Any sample within 3 s after a boundary counted as its register, and the first to arrive won | 65 |
+| Estimated readings missed the meter's total | After a crash between a reading and its register, the next process interpolated from other samples | 66 |
+
+Now the cell keeps a `RegisterSet` per device: registers, and the periods whose readings are stored. A merge is a union in which the first register of a boundary wins.
+A process stores registers, derives readings from the set that the cell returns, and marks their period. Its successor finds an unmarked period and repeats the same readings.
+A marked period keeps only its ends, so a device has two registers plus two per gap, and at most 256. An interval costs three requests instead of two.
+
+Rejected: delaying a new sample until the backlog is quiet, which was already a special case for triggered samples and only shortens the window; and deriving readings when a register's entry is applied,
+which is atomic but bypasses the proposer's checks of ownership and plausibility.
 
 ## What failed
 
 - A ramped release reached the adapter as a shorter curtailment. A probe could start under it, and so restart a curtailment after a cancel. Directives now mark it.
 - A full sample buffer dropped its oldest entry, which was the boundary that the charger kept repeating. After 10 hours without a cell, 53 of 120 intervals were stored.
 - The test with `ocpp-rpc` also compared intervals before the event with aligned samples, which a charger that is not yet configured does not take. It failed once, and now compares those from the event's start.
-- Its next failure was a defect: a triggered sample fell on a boundary, overtook the queued ones, and was stored first, so that they were discarded. Such a sample now waits until the backlog has been quiet for 30 s.
+- Its next failure was a defect: a triggered sample fell on a boundary, overtook the queued ones, and was stored first, so that they were discarded.
 - An outdated idle status overwrote a measured power with 0.
 
 ## Runs
@@ -72,6 +86,5 @@ The live measurement was high by as much, while the fleet's summed power fell by
 ## Open
 
 - A connector that is cut off from its cell keeps its chargers, although another process might serve them. It cannot tell that from a cell that is down, when closing would take away their authorization and the clear at expiry.
-- A charger that sends a new clock-aligned sample before its queued ones loses them.
 - Qualification is per process. It belongs in the control log.
 - The session is deterministic and has its own test with random faults, but is not part of the whole system's simulation.

@@ -63,7 +63,12 @@ final class LoopbackCell implements AutoCloseable {
         Gateway gateway;
         try (var listener = StartupListener.startListening(context.config(), context.node(), provider)) {
             gateway = Gateway.startGateway(
-                    context, control, digests, readings, CompletableFuture::completedFuture, listener);
+                    context,
+                    control,
+                    digests,
+                    readings,
+                    (_, registers) -> CompletableFuture.completedFuture(registers),
+                    listener);
         } catch (IOException e) {
             context.close();
             throw e;

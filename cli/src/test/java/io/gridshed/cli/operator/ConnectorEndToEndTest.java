@@ -19,9 +19,10 @@ import io.gridshed.connector.api.CellUnavailableException;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.link.ConnectorLink;
 import io.gridshed.connector.link.GrpcLinkTransport;
+import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.Reading;
@@ -111,7 +112,8 @@ class ConnectorEndToEndTest {
                     equipment);
             waitUntil(() -> equipment.removedIds.contains(deviceId));
             assertThat(device.findLastDirective()).contains(Directive.createRelease(SequenceNumber.ZERO, ""));
-            assertThatThrownBy(device.loadRegister()::join).hasCauseInstanceOf(CellUnavailableException.class);
+            assertThatThrownBy(device.mergeRegisters(RegisterSet.EMPTY)::join)
+                    .hasCauseInstanceOf(CellUnavailableException.class);
         }
         JsonNode shown = cluster.runForJson("device show own");
         assertThat(shown.path("connector").asText()).isEqualTo("acme");
@@ -191,16 +193,18 @@ class ConnectorEndToEndTest {
         AttachedDevice earlier = first.attachDevice(profile, new Equipment());
         long boundaryMillis = Instant.now().truncatedTo(ChronoUnit.HOURS).toEpochMilli();
         var register = new MeterRegister(boundaryMillis, 1234, /* isInterpolated= */ false);
-        awaitAnswer(() -> earlier.storeReadings(
-                List.of(new Reading(boundaryMillis - 300_000, 500, 0, SequenceNumber.ZERO)), register));
-        awaitAnswer(() -> earlier.storeReadings(
-                List.of(),
-                new MeterRegister(boundaryMillis + Duration.ofDays(1).toMillis(), 1, /* isInterpolated= */ false)));
+        awaitAnswer(() ->
+                earlier.storeReadings(List.of(new Reading(boundaryMillis - 300_000, 500, 0, SequenceNumber.ZERO))));
+        var futureRegister =
+                new MeterRegister(boundaryMillis + Duration.ofDays(1).toMillis(), 1, /* isInterpolated= */ false);
+        awaitAnswer(() -> earlier.mergeRegisters(RegisterSet.fromRegisters(List.of(register))));
+        awaitAnswer(() -> earlier.mergeRegisters(RegisterSet.fromRegisters(List.of(futureRegister))));
         earlier.detachDevice();
 
         var equipment = new Equipment();
         AttachedDevice later = second.attachDevice(profile, equipment);
-        assertThat(awaitAnswer(later::loadRegister)).contains(register);
+        assertThat(awaitAnswer(() -> later.mergeRegisters(RegisterSet.EMPTY)).listRegisters())
+                .containsExactly(register);
         waitUntil(() -> later.findLastDirective().isPresent());
         long firstEpoch =
                 later.findLastDirective().orElseThrow().sequenceNumber().epoch();

@@ -1,10 +1,10 @@
 package io.gridshed.connector.api;
 
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** One device on a {@link CellLink}. Thread-safe, and no method blocks. */
 public interface AttachedDevice {
@@ -46,16 +46,15 @@ public interface AttachedDevice {
     void setOptedOut(boolean isOptedOut);
 
     /**
-     * Completes when {@code readings} and {@code register} are durable. Readings that the cell rejects for good are
-     * dropped and counted. The first value of an interval is kept, so a repetition must have the same values.
+     * Completes when {@code readings} are durable. Readings that the cell rejects for good are dropped and counted. The
+     * first value of an interval is kept, so a repetition must have the same values.
      *
      * @param readings in ascending order; there may be gaps, or none
-     * @param register the newest boundary register, or null. It is stored only after or with the readings.
      */
-    CompletableFuture<Void> storeReadings(List<Reading> readings, @Nullable MeterRegister register);
+    CompletableFuture<Void> storeReadings(List<Reading> readings);
 
-    /** Returns the stored register with the latest boundary, from which another process's intervals continue. */
-    CompletableFuture<Optional<MeterRegister>> loadRegister();
+    /** Returns the device's durable registers after a merge with {@code additions}, which may be empty. */
+    CompletableFuture<RegisterSet> mergeRegisters(RegisterSet additions);
 
     /** Ends the attachment, without a call of the listener. */
     void detachDevice();

@@ -7,11 +7,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.gridshed.connector.api.AttachedDevice;
 import io.gridshed.connector.api.CellLink;
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.api.TimeBounds;
 import io.gridshed.connector.cloud.VendorApi.UsageQuery;
 import io.gridshed.connector.cloud.VendorApi.UsageRange;
 import io.gridshed.connector.cloud.VendorApi.UsageSeries;
+import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the vendor's published intervals to the cell as readings, and reports the newest as the device's power. A
- * device's {@link MeterRegister} holds only the boundary up to which it is copied, so a restart continues from there.
+ * device's {@link RegisterSet} holds only the period that is copied, so a restart continues from its end.
  *
  * <p>One thread calls {@link #runStep}. The other methods are thread-safe.
  */
@@ -118,8 +119,10 @@ final class UsageCollector {
         awaitAll(batch.stream()
                 .filter(cursor -> cursor.storedUntilMillis == 0)
                 .map(cursor -> cursor.attachment
-                        .loadRegister()
-                        .thenAccept(register -> cursor.storedUntilMillis = register.map(MeterRegister::boundaryMillis)
+                        .mergeRegisters(RegisterSet.EMPTY)
+                        .thenAccept(stored -> cursor.storedUntilMillis = stored.listRegisters().stream()
+                                .mapToLong(MeterRegister::boundaryMillis)
+                                .max()
                                 .orElse(gridMillis - INITIAL_HISTORY.toMillis()))));
         Map<String, Cursor> cursorsById = new LinkedHashMap<>();
         batch.forEach(cursor -> cursorsById.put(cursor.attachment.getProfile().deviceId(), cursor));
@@ -183,11 +186,12 @@ final class UsageCollector {
             return CompletableFuture.completedFuture(null);
         }
         return cursor.attachment
-                .storeReadings(
-                        readings.stream()
-                                .filter(reading -> reading.intervalStartMillis() >= cursor.storedUntilMillis)
-                                .toList(),
-                        new MeterRegister(endMillis, 0, /* isInterpolated= */ true))
+                .storeReadings(readings.stream()
+                        .filter(reading -> reading.intervalStartMillis() >= cursor.storedUntilMillis)
+                        .toList())
+                .thenCompose(_ -> cursor.attachment.mergeRegisters(RegisterSet.fromCompletePeriod(
+                        new MeterRegister(cursor.storedUntilMillis, 0, /* isInterpolated= */ true),
+                        new MeterRegister(endMillis, 0, /* isInterpolated= */ true))))
                 .thenRun(() -> cursor.storedUntilMillis = endMillis);
     }
 

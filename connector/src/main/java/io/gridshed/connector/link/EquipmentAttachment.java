@@ -5,8 +5,8 @@ import io.gridshed.connector.api.CellUnavailableException;
 import io.gridshed.connector.api.DeviceListener;
 import io.gridshed.connector.api.DeviceProfile;
 import io.gridshed.connector.api.Directive;
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.api.TimeBounds;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.gateway.link.LinkCommands;
 import io.gridshed.gateway.link.proto.CurrentState;
 import io.gridshed.gateway.link.proto.LinkCommand;
@@ -137,15 +137,15 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
     }
 
     @Override
-    public CompletableFuture<Void> storeReadings(List<Reading> readings, @Nullable MeterRegister register) {
+    public CompletableFuture<Void> storeReadings(List<Reading> readings) {
         List<ReadingChunk> chunks =
                 readings.isEmpty() ? List.of() : ReadingChunk.encodeAll(context.readingIntervalSeconds(), readings);
-        return context.thread().submitOperation(() -> new ReadingUpload(this, chunks, register).sendNextPart());
+        return context.thread().submitOperation(() -> new ReadingUpload(this, chunks).sendNextPart());
     }
 
     @Override
-    public CompletableFuture<Optional<MeterRegister>> loadRegister() {
-        return context.thread().submitOperation(() -> ReadingUpload.loadRegister(this));
+    public CompletableFuture<RegisterSet> mergeRegisters(RegisterSet additions) {
+        return context.thread().submitOperation(() -> ReadingUpload.mergeRegisters(this, additions));
     }
 
     @Override

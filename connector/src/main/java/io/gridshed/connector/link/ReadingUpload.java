@@ -2,38 +2,30 @@ package io.gridshed.connector.link;
 
 import com.google.protobuf.ByteString;
 import io.gridshed.connector.api.CellUnavailableException;
-import io.gridshed.connector.api.MeterRegister;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
-import io.gridshed.gateway.link.proto.LinkRegister;
 import io.gridshed.gateway.link.proto.UploadResult;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/** Stores one device's chunks in order, and then its register. Only the link's thread calls it. */
+/** Stores one device's chunks in order. Only the link's thread calls it. */
 final class ReadingUpload {
     private final Attachment attachment;
     private final ArrayDeque<ReadingChunk> chunks;
-    private final @Nullable MeterRegister register;
 
-    ReadingUpload(Attachment attachment, List<ReadingChunk> chunks, @Nullable MeterRegister register) {
+    ReadingUpload(Attachment attachment, List<ReadingChunk> chunks) {
         this.attachment = attachment;
         this.chunks = new ArrayDeque<>(chunks);
-        this.register = register;
     }
 
-    static CompletableFuture<Optional<MeterRegister>> loadRegister(Attachment attachment) {
-        return sendRequest(attachment, request -> request.setLoadRegister(true))
-                .thenApply(response -> Optional.of(response.getRegister())
-                        .filter(stored -> stored.getBoundaryMs() != 0)
-                        .map(stored -> new MeterRegister(
-                                stored.getBoundaryMs(), stored.getEnergyWh(), stored.getIsInterpolated())));
+    static CompletableFuture<RegisterSet> mergeRegisters(Attachment attachment, RegisterSet additions) {
+        return sendRequest(attachment, request -> request.setMergeRegisters(additions.toBytes()))
+                .thenApply(response -> RegisterSet.parseBytes(response.getRegisters()));
     }
 
     static CompletableFuture<UploadResult> sendChunk(Attachment attachment, ReadingChunk chunk) {
@@ -43,19 +35,9 @@ final class ReadingUpload {
 
     /** Completes when all that remains is durable. */
     CompletableFuture<Void> sendNextPart() {
-        if (!chunks.isEmpty()) {
-            return sendChunk(attachment, chunks.getFirst()).thenCompose(this::handleResult);
-        }
-        if (register == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        LinkRegister message = LinkRegister.newBuilder()
-                .setBoundaryMs(register.boundaryMillis())
-                .setEnergyWh(register.energyWattHours())
-                .setIsInterpolated(register.isInterpolated())
-                .build();
-        return sendRequest(attachment, request -> request.setStoreRegister(message))
-                .thenRun(() -> {});
+        return chunks.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : sendChunk(attachment, chunks.getFirst()).thenCompose(this::handleResult);
     }
 
     private CompletableFuture<Void> handleResult(UploadResult result) {

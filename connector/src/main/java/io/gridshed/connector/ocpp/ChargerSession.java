@@ -19,6 +19,7 @@ public final class ChargerSession {
     private static final long COMMIT_TIMEOUT_MILLIS = 15_000;
 
     private static final int MAX_DEFERRED_RESULT_COUNT = 1024;
+    private static final int MAX_PENDING_REGISTER_COUNT = 16_384;
     private static final long POLL_INTERVAL_MILLIS = 25_000;
     private static final long FAST_POLL_INTERVAL_MILLIS = 5000;
 
@@ -95,7 +96,9 @@ public final class ChargerSession {
         if (isClosed) {
             return;
         }
-        if (calls.hasTimedOut() || deferredResults.size() > MAX_DEFERRED_RESULT_COUNT) {
+        if (calls.hasTimedOut()
+                || deferredResults.size() > MAX_DEFERRED_RESULT_COUNT
+                || readings.getPendingRegisterCount() > MAX_PENDING_REGISTER_COUNT) {
             recordProblem(calls.hasTimedOut() ? "call_timeout" : "rate_limit");
             closeSession();
             return;

@@ -2,22 +2,28 @@ package io.gridshed.connector.ocpp;
 
 import com.google.common.primitives.Ints;
 import io.gridshed.connector.api.AttachedDevice;
-import io.gridshed.connector.api.MeterRegister;
+import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a charger's registers into interval readings. Each reading starts from the register that the cell has stored, so
- * that the readings of all processes add up to the meter's difference.
+ * Turns a charger's samples into interval readings, in three steps: it stores registers, then the differences of adjacent
+ * stored registers, and then marks their period as complete. The cell keeps the first register of a boundary, so every
+ * process derives the same readings, and finishes the steps of one that has crashed.
  */
 final class ReadingRecorder {
+    private static final long MAX_ALIGNMENT_ERROR_MILLIS = 3000;
     private static final long ALIGNED_SAMPLE_TIMEOUT_MILLIS = 30_000;
+    private static final int MAX_REGISTERS_PER_REQUEST = RegisterSet.MAX_REGISTER_COUNT / 2;
     private static final long RETRY_DELAY_MILLIS = 2000;
 
     private final AttachedDevice device;
@@ -26,11 +32,16 @@ final class ReadingRecorder {
     private final Runnable progressListener;
     private final long intervalMillis;
     private final RegisterSeries series;
-    private @Nullable MeterRegister stored;
-    private boolean isStoredRegisterKnown;
+
+    /** The aligned samples that are not stored yet, by boundary. */
+    private final NavigableMap<Long, MeterRegister> pendingRegisters = new TreeMap<>();
+
+    /** The oldest stored registers of consecutive boundaries whose period is not complete: none, or at least two. */
+    private List<MeterRegister> incompleteRun = List.of();
+
+    private boolean areRegistersLoaded;
     private boolean isRequestOutstanding;
     private long retryMillis;
-    private long newestAlignedMillis;
 
     /** The region time of the connection, or of the last queued sample's arrival. */
     private long backlogMillis;
@@ -56,21 +67,31 @@ final class ReadingRecorder {
         if (isQueued) {
             backlogMillis = nowMillis;
         }
-        long boundaryMillis = sample.timeMillis() / intervalMillis * intervalMillis;
-        // A triggered sample can fall on a boundary and overtake a backlog, which storing it at once would discard.
-        boolean isInOrder = (isQueued && !sample.contexts().contains("Trigger"))
-                || sample.contexts().contains("Sample.Clock")
-                || boundaryMillis <= getStoredBoundaryMillis() + intervalMillis;
-        boolean isNextBoundary = series.addSample(sample.timeMillis(), sample.energyWattHours()) && isInOrder;
-        if (isNextBoundary) {
-            newestAlignedMillis = Math.max(newestAlignedMillis, boundaryMillis);
+        long offsetMillis = Math.floorMod(sample.timeMillis(), intervalMillis);
+        long boundaryMillis = sample.timeMillis() - offsetMillis;
+        boolean isAligned = sample.contexts().contains("Sample.Clock")
+                ? offsetMillis <= Math.min(MAX_ALIGNMENT_ERROR_MILLIS, intervalMillis / 100)
+                : offsetMillis == 0 && sample.contexts().isEmpty();
+        if (boundaryMillis <= 0) {
+            return false;
         }
-        return isNextBoundary;
+        if (isAligned) {
+            pendingRegisters.putIfAbsent(
+                    boundaryMillis,
+                    new MeterRegister(boundaryMillis, sample.energyWattHours(), /* isInterpolated= */ false));
+        } else {
+            series.addSample(sample.timeMillis(), sample.energyWattHours());
+        }
+        return isAligned;
     }
 
-    /** Returns whether the cell has stored every boundary that the charger has reported. */
+    /** Returns whether the cell has stored every aligned sample, and the readings between adjacent ones. */
     boolean isDurable() {
-        return newestAlignedMillis <= getStoredBoundaryMillis();
+        return pendingRegisters.isEmpty() && incompleteRun.isEmpty();
+    }
+
+    int getPendingRegisterCount() {
+        return pendingRegisters.size();
     }
 
     /** Starts the next request to the cell, if one is due. */
@@ -78,46 +99,55 @@ final class ReadingRecorder {
         if (isRequestOutstanding || runtime.getMonotonicMillis() < retryMillis) {
             return;
         }
-        if (!isStoredRegisterKnown) {
-            awaitResponse(device.loadRegister(), register -> setStoredRegister(register.orElse(null)));
+        if (!incompleteRun.isEmpty()) {
+            var period = RegisterSet.fromCompletePeriod(incompleteRun.getFirst(), incompleteRun.getLast());
+            awaitResponse(
+                    device.storeReadings(createReadings(incompleteRun)).thenCompose(_ -> device.mergeRegisters(period)),
+                    this::setStoredRegisters);
             return;
         }
-        // Aligned samples arrive in order, so none is expected before the newest one.
-        long overdueMillis = nowMillis - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
-        List<MeterRegister> registers = series.listRegisters(
-                getStoredBoundaryMillis(),
-                Math.max(newestAlignedMillis, overdueMillis >= backlogMillis ? overdueMillis : 0));
-        if (!registers.isEmpty()) {
-            isStoredRegisterKnown = false;
-            awaitResponse(device.storeReadings(createReadings(registers), registers.getLast()), _ -> {
-                // Another process may have stored another interpolated value first, so that one is loaded again.
-                if (!registers.getLast().isInterpolated()) {
-                    setStoredRegister(registers.getLast());
-                }
+        List<MeterRegister> additions = listNewRegisters(nowMillis).stream()
+                .limit(MAX_REGISTERS_PER_REQUEST)
+                .toList();
+        if (!additions.isEmpty() || !areRegistersLoaded) {
+            awaitResponse(device.mergeRegisters(RegisterSet.fromRegisters(additions)), stored -> {
+                additions.forEach(register -> pendingRegisters.remove(register.boundaryMillis()));
+                setStoredRegisters(stored);
             });
         }
     }
 
-    private void setStoredRegister(@Nullable MeterRegister register) {
-        isStoredRegisterKnown = true;
-        stored = register;
-        if (register != null) {
-            series.continueFrom(register);
-        }
+    /** A boundary is estimated only when its aligned sample is overdue, and no backlog is arriving. */
+    private Collection<MeterRegister> listNewRegisters(long nowMillis) {
+        long overdueMillis = nowMillis - ALIGNED_SAMPLE_TIMEOUT_MILLIS;
+        return areRegistersLoaded && pendingRegisters.isEmpty() && overdueMillis >= backlogMillis
+                ? series.interpolateRegisters(overdueMillis)
+                : pendingRegisters.headMap(nowMillis, true).values();
     }
 
-    private long getStoredBoundaryMillis() {
-        return stored == null ? 0 : stored.boundaryMillis();
+    private void setStoredRegisters(RegisterSet stored) {
+        areRegistersLoaded = true;
+        series.setStoredRegisters(stored);
+        List<MeterRegister> run = new ArrayList<>();
+        for (MeterRegister register : stored.listRegisters()) {
+            long startMillis = register.boundaryMillis() - intervalMillis;
+            if (run.isEmpty() || run.getLast().boundaryMillis() != startMillis || stored.isCompleteAt(startMillis)) {
+                if (run.size() > 1) {
+                    break;
+                }
+                run.clear();
+            }
+            run.add(register);
+        }
+        incompleteRun = run.size() > 1 ? run : List.of();
     }
 
     /** Leaves out an interval in which the register falls, as after a reset or a replacement of the meter. */
     private List<Reading> createReadings(List<MeterRegister> registers) {
         List<Reading> readings = new ArrayList<>();
-        MeterRegister start = stored;
-        for (MeterRegister end : registers) {
-            if (start != null
-                    && end.boundaryMillis() == start.boundaryMillis() + intervalMillis
-                    && end.energyWattHours() >= start.energyWattHours()) {
+        MeterRegister start = registers.getFirst();
+        for (MeterRegister end : registers.subList(1, registers.size())) {
+            if (end.energyWattHours() >= start.energyWattHours()) {
                 readings.add(new Reading(
                         start.boundaryMillis(),
                         Ints.saturatedCast(end.energyWattHours() - start.energyWattHours()),

@@ -1,78 +1,81 @@
 package io.gridshed.connector.ocpp;
 
-import io.gridshed.connector.api.MeterRegister;
+import io.gridshed.core.readings.MeterRegister;
+import io.gridshed.core.readings.RegisterSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The registers that a charger has reported and that no stored boundary covers yet. */
+/** A charger's stored registers and unaligned samples, from which a boundary without an aligned sample is estimated. */
 final class RegisterSeries {
-    /** Beyond this the oldest sample is dropped, but that of a boundary only if there is no other. */
+    /** Beyond this the oldest sample is dropped. */
     private static final int MAX_SAMPLE_COUNT = 1024;
 
-    private static final long MAX_ALIGNMENT_ERROR_MILLIS = 3000;
     private static final long MIN_INTERPOLATION_GAP_MILLIS = 60_000;
     private static final int MAX_INTERPOLATED_INTERVAL_COUNT = 3;
 
     private final long intervalMillis;
+    private final long maxGapMillis;
     private final NavigableMap<Long, Long> wattHoursByTime = new TreeMap<>();
+    private RegisterSet stored = RegisterSet.EMPTY;
 
     RegisterSeries(long intervalMillis) {
         this.intervalMillis = intervalMillis;
+        maxGapMillis = Math.max(MIN_INTERPOLATION_GAP_MILLIS, MAX_INTERPOLATED_INTERVAL_COUNT * intervalMillis);
     }
 
-    /** Returns whether the sample counts as a boundary's register. The first one of a boundary is kept. */
-    boolean addSample(long timeMillis, long energyWattHours) {
-        long offsetMillis = timeMillis % intervalMillis;
-        boolean isAligned = offsetMillis <= Math.min(MAX_ALIGNMENT_ERROR_MILLIS, intervalMillis / 100);
-        wattHoursByTime.putIfAbsent(isAligned ? timeMillis - offsetMillis : timeMillis, energyWattHours);
+    void addSample(long timeMillis, long energyWattHours) {
+        wattHoursByTime.putIfAbsent(timeMillis, energyWattHours);
         if (wattHoursByTime.size() > MAX_SAMPLE_COUNT) {
-            wattHoursByTime.remove(wattHoursByTime.keySet().stream()
-                    .filter(time -> time % intervalMillis != 0)
-                    .findFirst()
-                    .orElse(wattHoursByTime.firstKey()));
+            wattHoursByTime.pollFirstEntry();
         }
-        return isAligned;
     }
 
-    /** Replaces all samples up to a boundary by the register that the cell has stored for it. */
-    void continueFrom(MeterRegister stored) {
-        wattHoursByTime.headMap(stored.boundaryMillis()).clear();
-        wattHoursByTime.put(stored.boundaryMillis(), stored.energyWattHours());
+    RegisterSet getStoredRegisters() {
+        return stored;
     }
 
-    /**
-     * Returns the registers of the boundaries after {@code afterMillis}, without those in long gaps. The list ends with
-     * the first interpolated one, for which another process may have stored a different value.
-     *
-     * @param completeUntilMillis the latest boundary up to which no further sample is expected
-     */
-    List<MeterRegister> listRegisters(long afterMillis, long completeUntilMillis) {
-        List<MeterRegister> registers = new ArrayList<>();
-        long maxGapMillis = Math.max(MIN_INTERPOLATION_GAP_MILLIS, MAX_INTERPOLATED_INTERVAL_COUNT * intervalMillis);
-        Map.Entry<Long, Long> previous = null;
-        for (Map.Entry<Long, Long> sample : wattHoursByTime.tailMap(afterMillis).entrySet()) {
-            long timeMillis = sample.getKey();
-            if (previous != null) {
-                long boundaryMillis = (previous.getKey() / intervalMillis + 1) * intervalMillis;
-                long gapMillis = timeMillis - previous.getKey();
-                long gapWattHours = sample.getValue() - previous.getValue();
-                if (boundaryMillis < timeMillis && gapMillis <= maxGapMillis && gapWattHours >= 0) {
-                    if (boundaryMillis <= completeUntilMillis) {
-                        long wattHours = previous.getValue()
-                                + Math.round((double) gapWattHours * (boundaryMillis - previous.getKey()) / gapMillis);
-                        registers.add(new MeterRegister(boundaryMillis, wattHours, /* isInterpolated= */ true));
+    void setStoredRegisters(RegisterSet registers) {
+        stored = registers;
+        wattHoursByTime.keySet().removeIf(stored::isCompleteAt);
+        stored.listRegisters()
+                .forEach(register -> wattHoursByTime.put(register.boundaryMillis(), register.energyWattHours()));
+    }
+
+    /** Returns estimates for the boundaries up to {@code untilMillis} that are not stored, without those in long gaps. */
+    List<MeterRegister> interpolateRegisters(long untilMillis) {
+        List<MeterRegister> estimates = new ArrayList<>();
+        Map.Entry<Long, Long> start = null;
+        for (Map.Entry<Long, Long> end : wattHoursByTime.entrySet()) {
+            if (start != null && end.getKey() - start.getKey() <= maxGapMillis && end.getValue() >= start.getValue()) {
+                for (long boundaryMillis = Math.ceilDiv(start.getKey(), intervalMillis) * intervalMillis;
+                        boundaryMillis <= Math.min(end.getKey(), untilMillis);
+                        boundaryMillis += intervalMillis) {
+                    if (!stored.coversBoundary(boundaryMillis)) {
+                        estimates.add(interpolateRegister(boundaryMillis, start, end));
                     }
-                    break;
                 }
             }
-            if (timeMillis > afterMillis && timeMillis <= completeUntilMillis && timeMillis % intervalMillis == 0) {
-                registers.add(new MeterRegister(timeMillis, sample.getValue(), /* isInterpolated= */ false));
-            }
-            previous = sample;
+            start = end;
         }
-        return registers;
+        return estimates;
+    }
+
+    /** The result lies between the adjacent stored registers, which may be estimates from other samples. */
+    private MeterRegister interpolateRegister(
+            long boundaryMillis, Map.Entry<Long, Long> start, Map.Entry<Long, Long> end) {
+        double fraction = (double) (boundaryMillis - start.getKey()) / (end.getKey() - start.getKey());
+        long wattHours = start.getValue() + Math.round(fraction * (end.getValue() - start.getValue()));
+        for (MeterRegister neighbor : stored.listRegisters()) {
+            long offsetMillis = neighbor.boundaryMillis() - boundaryMillis;
+            if (offsetMillis == -intervalMillis && neighbor.energyWattHours() <= end.getValue()) {
+                wattHours = Math.max(wattHours, neighbor.energyWattHours());
+            } else if (offsetMillis == intervalMillis && neighbor.energyWattHours() >= start.getValue()) {
+                wattHours = Math.min(wattHours, neighbor.energyWattHours());
+            }
+        }
+        return new MeterRegister(boundaryMillis, wattHours, /* isInterpolated= */ true);
     }
 }

@@ -138,7 +138,7 @@ record VenReports(VenResources resources, int intervalMillis) {
         return values.readings().isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : resource.attachment.storeReadings(
-                        List.copyOf(values.readings().values()), null);
+                        List.copyOf(values.readings().values()));
     }
 
     private static long parseStart(IntervalPeriod period, long defaultMillis) {

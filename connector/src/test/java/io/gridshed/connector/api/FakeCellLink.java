@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ public final class FakeCellLink implements CellLink {
     private final Map<String, FakeDevice> devices = new ConcurrentHashMap<>();
     private final List<Consumer<DeviceProfile>> subscribers = new CopyOnWriteArrayList<>();
     private volatile boolean isAvailable = true;
+    private final AtomicLong remainingRequestCount = new AtomicLong(Long.MAX_VALUE);
 
     public FakeCellLink(LongSupplier regionClock) {
         this.regionClock = regionClock;
@@ -29,6 +31,12 @@ public final class FakeCellLink implements CellLink {
         devices.put(profile.deviceId(), device);
         subscribers.forEach(subscriber -> subscriber.accept(profile));
         return device;
+    }
+
+    /** Answers {@code requestCount} more requests, and then becomes unavailable. */
+    public void failAfterRequests(int requestCount) {
+        remainingRequestCount.set(requestCount);
+        isAvailable = true;
     }
 
     /** While the cell is unavailable, requests fail and no curtailment may be sent. */
@@ -72,11 +80,14 @@ public final class FakeCellLink implements CellLink {
         return regionClock.getAsLong();
     }
 
-    boolean isAvailable() {
+    public boolean isAvailable() {
         return isAvailable;
     }
 
     <T> CompletableFuture<T> answerRequest(Supplier<T> answer) {
+        if (remainingRequestCount.getAndDecrement() == 0) {
+            isAvailable = false;
+        }
         return isAvailable
                 ? CompletableFuture.completedFuture(answer.get())
                 : CompletableFuture.failedFuture(new CellUnavailableException("isAvailable=false"));

@@ -1,5 +1,6 @@
 package io.gridshed.connector.api;
 
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
 import java.util.List;
@@ -14,7 +15,7 @@ public final class FakeDevice implements AttachedDevice {
     /** Every stored reading, with its repetitions. */
     public final List<Reading> readings = new CopyOnWriteArrayList<>();
 
-    public volatile MeterRegister register;
+    public volatile RegisterSet registers = RegisterSet.EMPTY;
     public volatile Integer powerWatts;
     public volatile boolean isCurtailing;
     public volatile boolean isReachable;
@@ -83,19 +84,19 @@ public final class FakeDevice implements AttachedDevice {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> storeReadings(List<Reading> newReadings, MeterRegister newRegister) {
+    public CompletableFuture<Void> storeReadings(List<Reading> newReadings) {
         return link.answerRequest(() -> {
             readings.addAll(newReadings);
-            if (newRegister != null && (register == null || newRegister.boundaryMillis() > register.boundaryMillis())) {
-                register = newRegister;
-            }
             return null;
         });
     }
 
     @Override
-    public CompletableFuture<Optional<MeterRegister>> loadRegister() {
-        return link.answerRequest(() -> Optional.ofNullable(register));
+    public synchronized CompletableFuture<RegisterSet> mergeRegisters(RegisterSet additions) {
+        return link.answerRequest(() -> {
+            registers = RegisterSet.parseBytes(registers.mergeWith(additions).toBytes());
+            return registers;
+        });
     }
 
     @Override

@@ -4,12 +4,14 @@ import static io.gridshed.connector.ocpp.ChargerFixture.START_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.ocpp.ChargerFixture.TestCharger;
 import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
+import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.core.readings.ReadingMarkers;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.SequenceNumber;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,8 +88,8 @@ class ChargerReadingsTest {
     void continuesFromTheRegisterThatAnotherProcessInterpolated() {
         TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_ALIGNED_SAMPLES);
         fixture.advanceSeconds(290);
-        charger.device.register = new MeterRegister(
-                fixture.nowMillis, charger.readEnergyWattHours(fixture.nowMillis) - 9, /* isInterpolated= */ true);
+        charger.device.registers = RegisterSet.fromRegisters(List.of(new MeterRegister(
+                fixture.nowMillis, charger.readEnergyWattHours(fixture.nowMillis) - 9, /* isInterpolated= */ true)));
         fixture.advanceSeconds(360);
         assertThat(charger.device.readings).extracting(Reading::energyWattHours).containsExactly(609);
     }
@@ -115,7 +117,7 @@ class ChargerReadingsTest {
       [2,"a","MeterValues",{"connectorId":0,"evseId":0,"meterValue":[{"timestamp":"%s","sampledValue":[{"value":%d}]}]}]
       """.formatted(OcppJson.formatTime(fixture.nowMillis), expected.energyWattHours() + offsetWattHours));
         fixture.advanceSeconds(60);
-        assertThat(charger.device.register).isEqualTo(expected);
+        assertThat(charger.device.registers.listRegisters()).containsExactly(expected);
     }
 
     @Test

@@ -1,14 +1,13 @@
 package io.gridshed.gateway.link;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.readings.proto.BoundaryRegister;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.gateway.link.proto.DeviceRequest;
 import io.gridshed.gateway.link.proto.DeviceResponse;
 import io.gridshed.gateway.link.proto.LinkFailure;
 import io.gridshed.gateway.link.proto.LinkProfile;
-import io.gridshed.gateway.link.proto.LinkRegister;
 import io.gridshed.gateway.link.proto.ProfilePage;
 import io.gridshed.gateway.shard.BarrierScheduler;
 import io.gridshed.gateway.shard.BarrierWait;
@@ -101,8 +100,8 @@ final class RequestHandler {
         } else if (isForShard(request)) {
             shardRequests.submitRequest(session, request, deviceIndex);
 
-        } else if (request.hasStoreRegister() || request.hasLoadRegister()) {
-            exchangeRegister(session, request, deviceIndex);
+        } else if (request.hasMergeRegisters()) {
+            mergeRegisters(session, request, deviceIndex);
         } else {
             sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
         }
@@ -121,27 +120,21 @@ final class RequestHandler {
         }
     }
 
-    /** A load is a store without a boundary. */
-    private void exchangeRegister(ConnectorSession session, DeviceRequest request, int deviceIndex) {
-        LinkRegister register = request.getStoreRegister();
-        var _ = registers
-                .storeRegister(BoundaryRegister.newBuilder()
-                        .setDeviceIndex(deviceIndex)
-                        .setBoundaryMillis(register.getBoundaryMs())
-                        .setEnergyWattHours(register.getEnergyWh())
-                        .setIsInterpolated(register.getIsInterpolated())
-                        .build())
-                .whenComplete((stored, failure) -> {
-                    if (failure == null) {
-                        session.queueResponse(createResponse(request)
-                                .setRegister(LinkRegister.newBuilder()
-                                        .setBoundaryMs(stored.getBoundaryMillis())
-                                        .setEnergyWh(stored.getEnergyWattHours())
-                                        .setIsInterpolated(stored.getIsInterpolated())));
-                    } else {
-                        sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
-                    }
-                });
+    private void mergeRegisters(ConnectorSession session, DeviceRequest request, int deviceIndex) {
+        RegisterSet additions;
+        try {
+            additions = RegisterSet.parseBytes(request.getMergeRegisters());
+        } catch (IllegalArgumentException _) {
+            sendFailure(session, request, LinkFailure.LINK_FAILURE_MALFORMED);
+            return;
+        }
+        var _ = registers.mergeRegisters(deviceIndex, additions).whenComplete((merged, failure) -> {
+            if (failure == null) {
+                session.queueResponse(createResponse(request).setRegisters(merged.toBytes()));
+            } else {
+                sendFailure(session, request, LinkFailure.LINK_FAILURE_UNAVAILABLE);
+            }
+        });
     }
 
     private ProfilePage.Builder listDevices(ConnectorSession session, int position) {

@@ -3,8 +3,10 @@ package io.gridshed.region.readings;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
+import com.google.protobuf.CodedOutputStream;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.readings.proto.BoundaryRegister;
+import io.gridshed.core.readings.proto.DeviceRegisters;
 import io.gridshed.core.readings.proto.RegisterBatch;
 import io.gridshed.replication.LogUnavailableException;
 import java.util.ArrayList;
@@ -14,13 +16,13 @@ import java.util.function.Function;
 
 /** Commits registers to the readings log, with one entry outstanding. Requests that arrive meanwhile share the next one. */
 final class LogRegisterStore implements RegisterStore {
-    /** About 1.5 MB in one entry. */
-    private static final int MAX_QUEUED_COUNT = 60_000;
+    private static final int MAX_QUEUED_BYTES = 1_500_000;
 
-    private record QueuedRequest(BoundaryRegister register, CompletableFuture<BoundaryRegister> response) {}
+    private record QueuedRequest(DeviceRegisters additions, CompletableFuture<DeviceRegisters> response) {}
 
     private final Function<byte[], CompletableFuture<byte[]>> appender;
     private List<QueuedRequest> queuedRequests = new ArrayList<>();
+    private int queuedBytes;
     private boolean isAppending;
 
     /** @param appender appends an entry, and returns the result of applying it */
@@ -29,15 +31,24 @@ final class LogRegisterStore implements RegisterStore {
     }
 
     @Override
-    public CompletableFuture<BoundaryRegister> storeRegister(BoundaryRegister register) {
-        checkArgument(register.getDeviceIndex() >= 0, "deviceIndex=%s is negative", register.getDeviceIndex());
-        var response = new CompletableFuture<BoundaryRegister>();
+    public CompletableFuture<RegisterSet> mergeRegisters(int deviceIndex, RegisterSet additions) {
+        checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
+        return queueRequest(DeviceRegisters.newBuilder()
+                        .setDeviceIndex(deviceIndex)
+                        .setRegisters(additions.toBytes())
+                        .build())
+                .thenApply(merged -> RegisterSet.parseBytes(merged.getRegisters()));
+    }
+
+    private CompletableFuture<DeviceRegisters> queueRequest(DeviceRegisters additions) {
+        var response = new CompletableFuture<DeviceRegisters>();
         synchronized (this) {
-            if (queuedRequests.size() >= MAX_QUEUED_COUNT) {
+            if (queuedBytes >= MAX_QUEUED_BYTES) {
                 return CompletableFuture.failedFuture(new LogUnavailableException(
-                        "The queue of registers has reached MAX_QUEUED_COUNT=" + MAX_QUEUED_COUNT));
+                        "The queue of registers has reached MAX_QUEUED_BYTES=" + MAX_QUEUED_BYTES));
             }
-            queuedRequests.add(new QueuedRequest(register, response));
+            queuedRequests.add(new QueuedRequest(additions, response));
+            queuedBytes += CodedOutputStream.computeMessageSize(RegisterBatch.REGISTERS_FIELD_NUMBER, additions);
             if (isAppending) {
                 return response;
             }
@@ -50,6 +61,7 @@ final class LogRegisterStore implements RegisterStore {
     private synchronized List<QueuedRequest> takeQueuedRequests() {
         List<QueuedRequest> requests = queuedRequests;
         queuedRequests = new ArrayList<>();
+        queuedBytes = 0;
         isAppending = !requests.isEmpty();
         return requests;
     }
@@ -60,7 +72,7 @@ final class LogRegisterStore implements RegisterStore {
             return;
         }
         var batch = RegisterBatch.newBuilder();
-        requests.forEach(request -> batch.addRegisters(request.register()));
+        requests.forEach(request -> batch.addRegisters(request.additions()));
         var _ = CompletableFuture.completedFuture(ReadingsStateMachine.createEntry()
                         .setRegisters(batch)
                         .build()

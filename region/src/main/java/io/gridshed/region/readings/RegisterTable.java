@@ -1,69 +1,58 @@
 package io.gridshed.region.readings;
 
-import io.gridshed.core.readings.proto.BoundaryRegister;
+import com.google.protobuf.ByteString;
+import io.gridshed.core.readings.RegisterSet;
+import io.gridshed.core.readings.proto.DeviceRegisters;
 import io.gridshed.core.readings.proto.RegisterBatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 
-/** The readings log's boundary registers, by device index. Only the apply thread uses it. */
+/** The readings log's encoded {@link RegisterSet}s, by device index. Only the apply thread uses it. */
 final class RegisterTable {
-    private final LongArrayList boundaryMillis = new LongArrayList();
-    private final LongArrayList energyWattHours = new LongArrayList();
-    private final BitSet interpolatedDevices = new BitSet();
+    private final Int2ObjectMap<ByteString> registersByDevice = new Int2ObjectOpenHashMap<>();
 
-    /** Keeps the first register of each device's latest boundary, and returns the kept ones in the order of {@code batch}. */
+    /** Returns the merged sets in the order of {@code batch}. */
     RegisterBatch mergeBatch(RegisterBatch batch) {
-        var kept = RegisterBatch.newBuilder();
-        for (BoundaryRegister register : batch.getRegistersList()) {
-            mergeRegister(register);
-            kept.addRegisters(getRegister(register.getDeviceIndex()));
+        var merged = RegisterBatch.newBuilder();
+        for (DeviceRegisters additions : batch.getRegistersList()) {
+            int deviceIndex = additions.getDeviceIndex();
+            if (!additions.getRegisters().isEmpty()) {
+                registersByDevice.put(
+                        deviceIndex,
+                        RegisterSet.parseBytes(getRegisters(deviceIndex).getRegisters())
+                                .mergeWith(RegisterSet.parseBytes(additions.getRegisters()))
+                                .toBytes());
+            }
+            merged.addRegisters(getRegisters(deviceIndex));
         }
-        return kept.build();
+        return merged.build();
     }
 
     RegisterTable copyTable() {
         var copy = new RegisterTable();
-        copy.boundaryMillis.addAll(boundaryMillis);
-        copy.energyWattHours.addAll(energyWattHours);
-        copy.interpolatedDevices.or(interpolatedDevices);
+        copy.registersByDevice.putAll(registersByDevice);
         return copy;
     }
 
-    List<BoundaryRegister> listRegisters() {
-        return IntStream.range(0, boundaryMillis.size())
-                .filter(deviceIndex -> boundaryMillis.getLong(deviceIndex) != 0)
-                .mapToObj(this::getRegister)
+    List<DeviceRegisters> listRegisters() {
+        return registersByDevice
+                .keySet()
+                .intStream()
+                .sorted()
+                .mapToObj(this::getRegisters)
                 .toList();
     }
 
-    void restoreRegisters(List<BoundaryRegister> registers) {
-        boundaryMillis.clear();
-        energyWattHours.clear();
-        interpolatedDevices.clear();
-        registers.forEach(this::mergeRegister);
+    void restoreRegisters(List<DeviceRegisters> devices) {
+        registersByDevice.clear();
+        devices.forEach(device -> registersByDevice.put(device.getDeviceIndex(), device.getRegisters()));
     }
 
-    private void mergeRegister(BoundaryRegister register) {
-        int deviceIndex = register.getDeviceIndex();
-        while (boundaryMillis.size() <= deviceIndex) {
-            boundaryMillis.add(0);
-            energyWattHours.add(0);
-        }
-        if (register.getBoundaryMillis() > boundaryMillis.getLong(deviceIndex)) {
-            boundaryMillis.set(deviceIndex, register.getBoundaryMillis());
-            energyWattHours.set(deviceIndex, register.getEnergyWattHours());
-            interpolatedDevices.set(deviceIndex, register.getIsInterpolated());
-        }
-    }
-
-    private BoundaryRegister getRegister(int deviceIndex) {
-        return BoundaryRegister.newBuilder()
+    private DeviceRegisters getRegisters(int deviceIndex) {
+        return DeviceRegisters.newBuilder()
                 .setDeviceIndex(deviceIndex)
-                .setBoundaryMillis(boundaryMillis.getLong(deviceIndex))
-                .setEnergyWattHours(energyWattHours.getLong(deviceIndex))
-                .setIsInterpolated(interpolatedDevices.get(deviceIndex))
+                .setRegisters(registersByDevice.getOrDefault(deviceIndex, ByteString.EMPTY))
                 .build();
     }
 }

@@ -12,14 +12,15 @@ import static org.awaitility.Awaitility.await;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.device.MeterRange;
+import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSink.Priority;
 import io.gridshed.core.readings.ReadingsExpiredException;
+import io.gridshed.core.readings.RegisterSet;
 import io.gridshed.core.readings.RegisterStore;
-import io.gridshed.core.readings.proto.BoundaryRegister;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.ReadingsEntry;
@@ -258,33 +259,26 @@ class ReadingsLogTest {
     }
 
     @Test
-    void keepsTheFirstRegisterOfTheLatestBoundaryAcrossASnapshot() throws IOException {
+    void keepsTheFirstRegisterOfEachBoundaryAcrossASnapshot() throws IOException {
         RegisterStore registers = createRegisterStore(log);
-        BoundaryRegister expected = BoundaryRegister.newBuilder()
-                .setDeviceIndex(3)
-                .setBoundaryMillis(toMillis(2))
-                .setEnergyWattHours(70)
-                .setIsInterpolated(true)
-                .build();
-        assertThat(registers.storeRegister(expected).join()).isEqualTo(expected);
-        assertThat(registers
-                        .storeRegister(
-                                expected.toBuilder().setEnergyWattHours(71).build())
-                        .join())
-                .isEqualTo(expected);
-        assertThat(registers
-                        .storeRegister(expected.toBuilder()
-                                .setBoundaryMillis(toMillis(1))
-                                .build())
-                        .join())
-                .isEqualTo(expected);
+        var first = new MeterRegister(toMillis(1), 60, /* isInterpolated= */ false);
+        var second = new MeterRegister(toMillis(2), 70, /* isInterpolated= */ true);
+        var conflicting = new MeterRegister(toMillis(2), 71, /* isInterpolated= */ false);
+        registers.mergeRegisters(3, RegisterSet.fromRegisters(List.of(second))).join();
+        RegisterSet expected = registers
+                .mergeRegisters(3, RegisterSet.fromCompletePeriod(first, conflicting))
+                .join();
+        assertThat(expected.listRegisters()).containsExactly(first, second);
+        assertThat(expected.isCompleteAt(toMillis(1))).isTrue();
         ReadingsStateMachine restored = createStateMachine(GRID, new LastEntryStateMachine());
 
         log.restoreInto(restored, Files.createDirectory(directory.resolve("snapshot")));
 
         RegisterStore restoredRegisters = createRegisterStore(new InMemoryLog(restored));
-        assertThat(restoredRegisters.loadRegister(3).join()).isEqualTo(expected);
-        assertThat(restoredRegisters.loadRegister(9).join().getBoundaryMillis()).isZero();
+        assertThat(restoredRegisters.mergeRegisters(3, RegisterSet.EMPTY).join().toBytes())
+                .isEqualTo(expected.toBytes());
+        assertThat(restoredRegisters.mergeRegisters(9, RegisterSet.EMPTY).join().listRegisters())
+                .isEmpty();
     }
 
     private static RegisterStore createRegisterStore(InMemoryLog target) {

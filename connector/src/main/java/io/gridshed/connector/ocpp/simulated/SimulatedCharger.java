@@ -2,11 +2,11 @@ package io.gridshed.connector.ocpp.simulated;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.ocpp.CommandId;
 import io.gridshed.connector.ocpp.OcppJson;
 import io.gridshed.connector.ocpp.OcppMessage;
 import io.gridshed.connector.ocpp.OcppVersion;
+import io.gridshed.core.readings.MeterRegister;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.gridshed.client.config.ConnectorProcessConfig;
 import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.connector.api.MeterRegister;
 import io.gridshed.connector.ocpp.ChargerClock;
 import io.gridshed.connector.ocpp.CommandId;
 import io.gridshed.connector.ocpp.OcppMessage;
@@ -15,6 +14,7 @@ import io.gridshed.connector.ocpp.simulated.ChargerQuirk;
 import io.gridshed.connector.ocpp.simulated.ChargerSocketHandler;
 import io.gridshed.connector.ocpp.simulated.SimulatedCharger;
 import io.gridshed.connector.ocpp.simulated.StoredProfile;
+import io.gridshed.core.readings.MeterRegister;
 import io.gridshed.protocol.credential.DeviceCredentials;
 import io.gridshed.protocol.message.Action;
 import io.gridshed.protocol.message.ComfortLimit;

@@ -1,4 +1,4 @@
-package io.gridshed.connector.api;
+package io.gridshed.core.readings;
 
 /**
  * A meter's running total at a boundary of the interval grid.
