@@ -19,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * The rows below a header. Two stray quotes are valid CSV, and so is a truncated file, so this refuses a row that can also be read
  * in another way. It decides that by the positions of separators and line breaks, and never by what a value looks like.
  */
-final class CheckedRows implements CsvReader.RowSource {
+final class CheckedRows {
     /** Someone who types a few rows also leaves out the last cells and the line break. */
     private static final int MAX_TYPED_ROW_COUNT = 10;
 
     private final String sourceName;
     private final CsvHeader header;
     private final CsvRecords records;
+    private final TextEnd textEnd;
     private final @Nullable Long expectedRowCount;
 
     /** A line with fewer separators lacks a required column. */
@@ -39,8 +40,32 @@ final class CheckedRows implements CsvReader.RowSource {
     private long rowCount;
     private int minCellCount;
 
+    /** In a middle block, the defect of the row at {@link #unreadLineNumber}, which the next block may complete. */
+    private @Nullable InvalidInputException deferredDefect;
+
+    private long unreadLineNumber;
+
+    /** What follows the text. */
+    private enum TextEnd {
+        END_OF_FILE,
+        NEXT_BLOCK,
+        REST_OF_LONG_LINE
+    }
+
     /** @param text starts with the header */
     CheckedRows(Reader text, String sourceName, CsvHeader header, @Nullable Long expectedRowCount) throws IOException {
+        this(text, header.record.lineNumber(), TextEnd.END_OF_FILE, sourceName, header, expectedRowCount);
+    }
+
+    private CheckedRows(
+            Reader text,
+            long firstLineNumber,
+            TextEnd textEnd,
+            String sourceName,
+            CsvHeader header,
+            @Nullable Long expectedRowCount)
+            throws IOException {
+        this.textEnd = textEnd;
         this.sourceName = sourceName;
         this.header = header;
         this.expectedRowCount = expectedRowCount;
@@ -55,17 +80,70 @@ final class CheckedRows implements CsvReader.RowSource {
         }
         headerKeys = List.copyOf(Lists.transform(header.record.cells(), CsvHeader::toKey));
         minCellCount = headerKeys.size();
-        records = new CsvRecords(text, header.separator, header.record.lineNumber());
+        records = new CsvRecords(text, header.separator, firstLineNumber, headerKeys.size());
+    }
+
+    /** Returns the rows of {@code block} up to its first defect. Any thread may call this. */
+    CheckedRows openMiddleBlock(TextBlock block) throws IOException {
+        return openBlock(block, TextEnd.NEXT_BLOCK);
+    }
+
+    /** Returns the rows of {@code block}, which follow those of the finished blocks. */
+    CheckedRows openLastBlock(TextBlock block, boolean isTruncated) throws IOException {
+        CheckedRows last = openBlock(block, isTruncated ? TextEnd.REST_OF_LONG_LINE : TextEnd.END_OF_FILE);
+        last.addCounts(this);
+        return last;
+    }
+
+    /** Counts the {@code rows} of a middle {@code block}, and returns its lines from its first defect on. */
+    TextBlock finishBlock(CheckedRows rows, TextBlock block) {
+        addCounts(rows);
+        if (rows.deferredDefect == null) {
+            return new TextBlock("", 0);
+        }
+        TextBlock remainder = block.dropLinesBefore(rows.unreadLineNumber);
+        // Even with every character a doubled quote, a record is shorter.
+        if (remainder.text().length() > 3 * CsvRecords.MAX_RECORD_CHARS) {
+            throw rows.deferredDefect;
+        }
+        return remainder;
+    }
+
+    private CheckedRows openBlock(TextBlock block, TextEnd end) throws IOException {
+        return new CheckedRows(
+                Reader.of(block.text()), block.firstLineNumber(), end, sourceName, header, expectedRowCount);
+    }
+
+    private void addCounts(CheckedRows other) {
+        rowCount += other.rowCount;
+        minCellCount = Math.min(minCellCount, other.minCellCount);
     }
 
     static InvalidInputException createError(String sourceName, long lineNumber, String message) {
         return new InvalidInputException("%s, line %d: %s".formatted(sourceName, lineNumber, message));
     }
 
-    @Override
-    public @Nullable CsvRecord readRow() throws IOException {
+    /** Returns null after the last row. */
+    @Nullable
+    CsvRecord readRow() throws IOException {
+        unreadLineNumber = records.getNextLineNumber();
+        try {
+            return readCheckedRow();
+        } catch (InvalidInputException e) {
+            if (textEnd != TextEnd.NEXT_BLOCK) {
+                throw e;
+            }
+            deferredDefect = e;
+            return null;
+        }
+    }
+
+    private @Nullable CsvRecord readCheckedRow() throws IOException {
         try {
             for (CsvRecord row = records.readRecord(); row != null; row = records.readRecord()) {
+                if (textEnd == TextEnd.REST_OF_LONG_LINE && records.isWithinLine()) {
+                    break;
+                }
                 checkLines(row);
                 if (row.hasValueFrom(0) && !repeatsHeader(row)) {
                     checkCells(row);
@@ -74,14 +152,17 @@ final class CheckedRows implements CsvReader.RowSource {
                     return row;
                 }
             }
+            if (textEnd == TextEnd.REST_OF_LONG_LINE) {
+                throw new StreamConstraintsException("The text is truncated");
+            }
         } catch (StreamConstraintsException _) {
             throw createError(
                     sourceName,
-                    records.getNextLineNumber(),
+                    records.getRecordLineNumber(),
                     "malformed CSV: a line is longer than %d characters, or a quote is not closed"
                             .formatted(CsvRecords.MAX_RECORD_CHARS));
         } catch (JsonProcessingException e) {
-            throw createError(sourceName, records.getNextLineNumber(), "malformed CSV: " + e.getOriginalMessage());
+            throw createError(sourceName, records.getRecordLineNumber(), "malformed CSV: " + e.getOriginalMessage());
         }
         if (expectedRowCount != null && expectedRowCount != rowCount) {
             throw new InvalidInputException(
@@ -92,7 +173,11 @@ final class CheckedRows implements CsvReader.RowSource {
     }
 
     private boolean repeatsHeader(CsvRecord row) {
-        return CsvHeader.toKey(row.getCell(0)).equals(headerKeys.getFirst())
+        String first = row.getCell(0);
+        // A key keeps every digit, and most identifiers end with one.
+        char last = first.isEmpty() ? ' ' : first.charAt(first.length() - 1);
+        return (last < '0' || last > '9' || headerKeys.getFirst().indexOf(last) >= 0)
+                && CsvHeader.toKey(first).equals(headerKeys.getFirst())
                 && headerKeys.equals(Lists.transform(row.cells(), CsvHeader::toKey));
     }
 

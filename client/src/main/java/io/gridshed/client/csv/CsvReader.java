@@ -15,12 +15,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -60,8 +60,8 @@ public final class CsvReader implements Closeable {
 
     private final String sourceName;
     private final CsvHeader header;
-    private final RowSource rows;
-    private final Closeable input;
+    private final CheckedRows rows;
+    private final BufferedReader input;
     private final Set<String> absentMeanings = new LinkedHashSet<>();
     private final BitSet usedIndexes = new BitSet();
 
@@ -70,13 +70,8 @@ public final class CsvReader implements Closeable {
 
     private CsvRecord row;
 
-    /** Returns null after the last row. */
-    interface RowSource {
-        @Nullable
-        CsvRecord readRow() throws IOException;
-    }
-
-    private CsvReader(String sourceName, CsvHeader header, RowSource rows, Closeable input, char[] decimalMarks) {
+    private CsvReader(
+            String sourceName, CsvHeader header, CheckedRows rows, BufferedReader input, char[] decimalMarks) {
         this.sourceName = sourceName;
         this.header = header;
         this.rows = rows;
@@ -216,13 +211,17 @@ public final class CsvReader implements Closeable {
         input.close();
     }
 
-    RowSource getRows() {
+    TextBlocks openTextBlocks(int blockChars) {
+        return new TextBlocks(input, header.record.lineNumber(), blockChars);
+    }
+
+    CheckedRows getRows() {
         return rows;
     }
 
     /** Returns a reader of {@code block} that continues from {@link #getDecimalMarks}. Any thread may call it. */
-    CsvReader openBlock(List<CsvRecord> block, String marks) {
-        return new CsvReader(sourceName, header, new ArrayDeque<>(block)::poll, () -> {}, marks.toCharArray());
+    CsvReader openBlock(CheckedRows block, String marks) {
+        return new CsvReader(sourceName, header, block, new BufferedReader(Reader.nullReader()), marks.toCharArray());
     }
 
     /** Returns the only state that earlier rows leave for later ones. */

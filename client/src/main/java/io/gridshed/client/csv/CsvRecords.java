@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
@@ -34,12 +35,13 @@ final class CsvRecords {
     private final char separator;
     private final long precedingLineCount;
     private long nextLineNumber;
-    private int maxCellCount;
+    private final int headerCellCount;
+    private long recordLineNumber;
 
     /**
      * @param lines the record's lines without their quotes if it has several, and otherwise none
      * @param firstSeparatorIndex the first cell that has the separator in its quotes, or -1
-     * @param isUnterminated whether the record is shorter than an earlier one, and the text ends here without a line break
+     * @param isUnterminated whether the record is shorter than the header, and the text ends here without a line break
      */
     record CsvRecord(
             long lineNumber,
@@ -58,6 +60,11 @@ final class CsvRecords {
     }
 
     CsvRecords(Reader text, char separator, long firstLineNumber) throws IOException {
+        this(text, separator, firstLineNumber, /* headerCellCount= */ 0);
+    }
+
+    CsvRecords(Reader text, char separator, long firstLineNumber, int headerCellCount) throws IOException {
+        this.headerCellCount = headerCellCount;
         this.separator = separator;
         precedingLineCount = firstLineNumber - 1;
         nextLineNumber = firstLineNumber;
@@ -69,20 +76,33 @@ final class CsvRecords {
         return nextLineNumber;
     }
 
+    /** Returns the first line of the record that was read last, or that failed. */
+    long getRecordLineNumber() {
+        return recordLineNumber;
+    }
+
+    /** Returns whether the text has ended in the last record, without a line break. */
+    boolean isWithinLine() {
+        return precedingLineCount + parser.currentLocation().getLineNr() < nextLineNumber;
+    }
+
     /** Returns null at the end of the text, and throws {@link JsonProcessingException} for a malformed record. */
     @Nullable
     CsvRecord readRecord() throws IOException {
+        recordLineNumber = nextLineNumber;
         if (parser.nextToken() != JsonToken.START_ARRAY) {
             return null;
         }
-        List<String> cells = new ArrayList<>();
+        List<String> cells = new ArrayList<>(headerCellCount);
         int charCount = 0;
         int firstSeparatorIndex = -1;
         boolean hasLineBreak = false;
+        boolean mayBePadded = false;
         while (parser.nextToken() == JsonToken.VALUE_STRING) {
             String cell = parser.getText();
             for (int index = 0; index < cell.length(); index++) {
                 char character = cell.charAt(index);
+                mayBePadded |= character <= ' ' || character > Ascii.MAX;
                 hasLineBreak |= character == '\n' || character == '\r';
                 firstSeparatorIndex =
                         character == separator && firstSeparatorIndex < 0 ? cells.size() : firstSeparatorIndex;
@@ -96,12 +116,11 @@ final class CsvRecords {
         List<String> lines =
                 hasLineBreak ? List.of(LINE_BREAK.split(Joiner.on(separator).join(cells), -1)) : List.of();
 
-        cells.replaceAll(PADDING::trimFrom);
-        long lineNumber = nextLineNumber;
+        if (mayBePadded) {
+            cells.replaceAll(PADDING::trimFrom);
+        }
         nextLineNumber += Math.max(1, lines.size());
-        maxCellCount = Math.max(maxCellCount, cells.size());
-        boolean isUnterminated = cells.size() < maxCellCount
-                && precedingLineCount + parser.currentLocation().getLineNr() < nextLineNumber;
-        return new CsvRecord(lineNumber, cells, lines, charCount, firstSeparatorIndex, isUnterminated);
+        boolean isUnterminated = cells.size() < headerCellCount && isWithinLine();
+        return new CsvRecord(recordLineNumber, cells, lines, charCount, firstSeparatorIndex, isUnterminated);
     }
 }

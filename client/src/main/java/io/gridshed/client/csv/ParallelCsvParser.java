@@ -1,29 +1,27 @@
 package io.gridshed.client.csv;
 
 import com.google.common.util.concurrent.Futures;
-import io.gridshed.client.csv.CsvRecords.CsvRecord;
-import io.gridshed.client.format.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Parses blocks of a CSV file's rows on several threads, and hands the results to the calling thread in the file's order. Each
  * row has the values, line number and errors that it would have with one {@link CsvReader}.
  *
+ * <p>A block ends at any line break. If that is within a quoted value, the CSV library fails on the block's last row, and the next
+ * block is parsed again with that row's lines before it.
+ *
  * @param <T> the result of one block
  */
 public final class ParallelCsvParser<T> {
-    private static final int BLOCK_CHARS = 1 << 18;
+    private static final int BLOCK_CHARS = 1 << 19;
 
     /** The calling thread, which reads and consumes, keeps about this many busy. */
-    private static final int MAX_THREAD_COUNT = 4;
+    private static final int MAX_THREAD_COUNT = 8;
 
     private final CsvReader file;
     private final BlockParser<T> parser;
@@ -31,8 +29,8 @@ public final class ParallelCsvParser<T> {
     private final Deque<Future<ParsedBlock<T>>> pending = new ArrayDeque<>();
     private String decimalMarks;
 
-    /** Thrown after the earlier rows are consumed, so that a defect in those is reported first. */
-    private @Nullable InvalidInputException defect;
+    /** The lines of the consumed blocks that are no valid rows by themselves. */
+    private TextBlock remainder = new TextBlock("", 0);
 
     /** Parses one block. It returns a defect as part of its result, and has no side effect, since it may run twice. */
     @FunctionalInterface
@@ -46,7 +44,7 @@ public final class ParallelCsvParser<T> {
         void acceptBlock(T block) throws IOException;
     }
 
-    private record ParsedBlock<T>(List<CsvRecord> block, String initialMarks, T result, String finalMarks) {}
+    private record ParsedBlock<T>(TextBlock text, String initialMarks, T result, String finalMarks, CheckedRows rows) {}
 
     private ParallelCsvParser(CsvReader file, BlockParser<T> parser, BlockConsumer<T> consumer) {
         this.file = file;
@@ -67,45 +65,39 @@ public final class ParallelCsvParser<T> {
     }
 
     private void parseFile(int blockChars) throws IOException {
+        TextBlocks blocks = file.openTextBlocks(blockChars);
+        TextBlock next = blocks.readBlock();
         // The first block settles most decimal marks, and a small file starts no thread.
-        consumeBlock(parseBlock(readBlock(blockChars), decimalMarks));
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_THREAD_COUNT);
+        if (blocks.hasMoreText()) {
+            consumeBlock(parseBlock(next, decimalMarks));
+            next = parseMiddleBlocks(blocks);
+        }
+        TextBlock last = remainder.appendBlock(next);
+        consumer.acceptBlock(parser.parseRows(
+                file.openBlock(file.getRows().openLastBlock(last, blocks.isTruncated()), decimalMarks)));
+    }
+
+    /** Returns the block that follows the consumed ones. */
+    private TextBlock parseMiddleBlocks(TextBlocks blocks) throws IOException {
+        int threadCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREAD_COUNT);
         try (ExecutorService executor = Executors.newFixedThreadPool(
                 threadCount, Thread.ofPlatform().name("csv-parser-", 0).factory())) {
-            for (List<CsvRecord> next = readBlock(blockChars); !next.isEmpty(); next = readBlock(blockChars)) {
-                List<CsvRecord> block = next;
+            while (true) {
+                TextBlock block = blocks.readBlock();
+                if (!blocks.hasMoreText()) {
+                    consumeBlocks(0);
+                    return block;
+                }
                 String marks = decimalMarks;
                 pending.addLast(executor.submit(() -> parseBlock(block, marks)));
                 consumeBlocks(2 * threadCount);
             }
-            consumeBlocks(0);
-        }
-        if (defect != null) {
-            throw defect;
         }
     }
 
-    private List<CsvRecord> readBlock(int blockChars) throws IOException {
-        List<CsvRecord> block = new ArrayList<>();
-        try {
-            for (int charCount = 0;
-                    charCount < blockChars && defect == null;
-                    charCount += block.getLast().charCount()) {
-                CsvRecord row = file.getRows().readRow();
-                if (row == null) {
-                    break;
-                }
-                block.add(row);
-            }
-        } catch (InvalidInputException e) {
-            defect = e;
-        }
-        return block;
-    }
-
-    private ParsedBlock<T> parseBlock(List<CsvRecord> block, String marks) throws IOException {
-        try (CsvReader rows = file.openBlock(block, marks)) {
-            return new ParsedBlock<>(block, marks, parser.parseRows(rows), rows.getDecimalMarks());
+    private ParsedBlock<T> parseBlock(TextBlock text, String marks) throws IOException {
+        try (CsvReader rows = file.openBlock(file.getRows().openMiddleBlock(text), marks)) {
+            return new ParsedBlock<>(text, marks, parser.parseRows(rows), rows.getDecimalMarks(), rows.getRows());
         }
     }
 
@@ -115,11 +107,14 @@ public final class ParallelCsvParser<T> {
         }
     }
 
-    /** Parses a block again if an earlier one has settled a decimal mark meanwhile, which happens once per column at most. */
+    /** Parses a block again if an earlier one has left a remainder, or has settled a decimal mark meanwhile. */
     private void consumeBlock(ParsedBlock<T> parsed) throws IOException {
         ParsedBlock<T> valid =
-                parsed.initialMarks().equals(decimalMarks) ? parsed : parseBlock(parsed.block(), decimalMarks);
+                remainder.text().isEmpty() && parsed.initialMarks().equals(decimalMarks)
+                        ? parsed
+                        : parseBlock(remainder.appendBlock(parsed.text()), decimalMarks);
         decimalMarks = valid.finalMarks();
         consumer.acceptBlock(valid.result());
+        remainder = file.getRows().finishBlock(valid.rows(), valid.text());
     }
 }

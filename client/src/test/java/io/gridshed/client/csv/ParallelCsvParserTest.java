@@ -43,6 +43,30 @@ class ParallelCsvParserTest {
                 .hasMessageStartingWith("rows.csv, line 3: malformed CSV");
     }
 
+    @Test
+    void reportsStrayQuotesAndTruncationsAsOneReaderDoes() throws IOException {
+        var random = new Random(2);
+        for (int fileCount = 0; fileCount < 1000; fileCount++) {
+            var damaged = new StringBuilder(createRandomFile(random));
+            int position = random.nextInt(25, damaged.length());
+            String text =
+                    random.nextBoolean() ? damaged.insert(position, '"').toString() : damaged.substring(0, position);
+
+            assertThat(readInBlocks(text, 2 + random.nextInt(60))).as(text).isEqualTo(describeRows(openReader(text)));
+        }
+    }
+
+    @Test
+    void refusesAnEndlessLineInsteadOfSplittingIt() throws IOException {
+        for (String filler : List.of(" ", "x")) {
+            assertThat(readInBlocks("name,value\na,1\nb,1" + filler.repeat(5 << 20) + "c,1\n", 64))
+                    .hasSize(2)
+                    .last()
+                    .asString()
+                    .startsWith("rows.csv, line 3: malformed CSV: a line is longer");
+        }
+    }
+
     private static String createRandomFile(Random random) {
         String separator = chooseElement(List.of(",", ";", "\t"), random);
         var text = new StringBuilder("Title\nname" + separator + "value" + separator + "note");
