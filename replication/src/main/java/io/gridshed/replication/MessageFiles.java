@@ -1,9 +1,10 @@
 package io.gridshed.replication;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,14 +33,19 @@ public final class MessageFiles {
     }
 
     /** @param reader may throw {@link IllegalArgumentException} if the messages are incomplete */
-    public static <M> void readMessages(Path file, Parser<M> parser, Consumer<Iterator<M>> reader) throws IOException {
-        try (InputStream input = new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
+    public static <M extends MessageLite> void readMessages(Path file, Parser<M> parser, Consumer<Iterator<M>> reader)
+            throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            CodedInputStream input = CodedInputStream.newInstance(stream, BUFFER_BYTES);
             reader.accept(new AbstractIterator<>() {
                 @Override
                 protected @Nullable M computeNext() {
                     try {
-                        M message = parser.parseDelimitedFrom(input);
-                        return message == null ? endOfData() : message;
+                        // The size limit of 2 GiB then applies to each message instead of the file.
+                        input.resetSizeCounter();
+                        return input.isAtEnd()
+                                ? endOfData()
+                                : input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry());
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

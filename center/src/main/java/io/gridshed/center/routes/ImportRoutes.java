@@ -17,7 +17,7 @@ import java.util.List;
 
 /** The routes that import devices and medical lists, and those of saved column mappings. */
 final class ImportRoutes {
-    private static final long MAX_DEVICE_FILE_BYTES = 4L << 30;
+    private static final long MAX_DEVICE_FILE_BYTES = 16L << 30;
     private static final long MAX_EXEMPTION_FILE_BYTES = 128 << 20;
     private static final long MAX_FEEDER_FILE_BYTES = 32 << 20;
 

@@ -1,16 +1,13 @@
 package io.gridshed.center.service;
 
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.csv.ColumnMapping.IdentifierRule;
 import io.gridshed.core.center.CenterState;
-import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.Restriction;
-import java.util.Arrays;
+import io.gridshed.core.device.IdentifierColumn;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,23 +15,14 @@ import java.util.stream.Stream;
  * Every import runs it after its commit, so at least the later of two concurrent imports sees both spellings.
  */
 final class ConcurrentSpellingCheck {
-    private final String columnName;
-    private final ToLongFunction<String> computeHash;
-    private final Function<DeviceRecord, String> getEnrolledId;
-    private final Function<Restriction, List<String>> getExemptIds;
+    private final IdentifierColumn column;
+    private final IdentifierRule rule;
     private final long[] foldedHashes;
 
     /** @param foldedHashes of the file's identifiers that had no other spelling; this object owns the array */
-    ConcurrentSpellingCheck(
-            String columnName,
-            ToLongFunction<String> computeHash,
-            Function<DeviceRecord, String> getEnrolledId,
-            Function<Restriction, List<String>> getExemptIds,
-            long[] foldedHashes) {
-        this.columnName = columnName;
-        this.computeHash = computeHash;
-        this.getEnrolledId = getEnrolledId;
-        this.getExemptIds = getExemptIds;
+    ConcurrentSpellingCheck(IdentifierColumn column, IdentifierRule rule, long[] foldedHashes) {
+        this.column = column;
+        this.rule = rule;
         this.foldedHashes = foldedHashes;
     }
 
@@ -47,42 +35,33 @@ final class ConcurrentSpellingCheck {
     }
 
     private Optional<String> findConflict(CenterReplica replica) {
-        Arrays.sort(foldedHashes);
-        // By position in foldedHashes: the exact hash of the first spelling, which takes less memory than its text.
-        int[] exactHashes = new int[foldedHashes.length];
-        return streamIds(replica)
+        // The exact hash of the first spelling takes less memory than its text. It is 0 until one is found.
+        var exactHashByFoldedHash = new Long2IntOpenHashMap(foldedHashes, new int[foldedHashes.length]);
+        return streamIds(replica, id -> exactHashByFoldedHash.containsKey(rule.computeHash(id)))
                 .filter(id -> {
-                    int position = Arrays.binarySearch(foldedHashes, computeHash.applyAsLong(id));
                     int exactHash = id.hashCode() == 0 ? 1 : id.hashCode();
-                    if (position >= 0 && exactHashes[position] == 0) {
-                        exactHashes[position] = exactHash;
-                    }
-                    return position >= 0 && exactHashes[position] != exactHash;
+                    int earlierHash = exactHashByFoldedHash.put(rule.computeHash(id), exactHash);
+                    return earlierHash != 0 && earlierHash != exactHash;
                 })
                 .findFirst()
-                .map(id -> describeConflict(computeHash.applyAsLong(id), replica));
+                .map(id -> describeConflict(rule.computeHash(id), replica));
     }
 
     private String describeConflict(long foldedHash, CenterReplica replica) {
-        List<String> spellings = streamIds(replica)
-                .filter(id -> computeHash.applyAsLong(id) == foldedHash)
+        List<String> spellings = streamIds(replica, id -> rule.computeHash(id) == foldedHash)
                 .distinct()
                 .toList();
         return ("The file is committed, but a concurrent request used another spelling: %s has the spellings %s."
                         + " An earlier exemption of one does not cover the other. Exempt the enrolled one, or enroll the devices"
                         + " under the exempt one.")
-                .formatted(columnName, spellings);
+                .formatted(column.getColumnName(), spellings);
     }
 
-    private Stream<String> streamIds(CenterReplica replica) {
-        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
+    private Stream<String> streamIds(CenterReplica replica, Predicate<String> filter) {
         return Stream.concat(
-                        IntStream.range(0, directory.getDeviceCount())
-                                .filter(index ->
-                                        !directory.getFinalRegion(index).isEmpty())
-                                .mapToObj(index -> getEnrolledId.apply(directory.getRecord(index))),
-                        ExemptionService.streamRecordsInForce(replica)
-                                .flatMap(record -> getExemptIds.apply(record.getRestriction()).stream()))
-                .filter(id -> !id.isEmpty());
+                replica.readCurrentState(CenterState::getDirectory).findIds(column, /* isEnrolled= */ true, filter),
+                ExemptionService.streamRecordsInForce(replica)
+                        .flatMap(record -> column.listIds(record.getRestriction()).stream())
+                        .filter(filter));
     }
 }

@@ -1,6 +1,5 @@
 package io.gridshed.center.service;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -44,8 +43,6 @@ final class DeviceFileParser {
             "refresh_s", DeviceRecord.REFRESH_SECONDS_FIELD_NUMBER,
             "meter_min_kw", DeviceRecord.METER_EXPORT_LIMIT_WATTS_FIELD_NUMBER,
             "meter_max_kw", DeviceRecord.METER_IMPORT_LIMIT_WATTS_FIELD_NUMBER);
-
-    private static final CharMatcher CONTROL_CHARACTER = CharMatcher.javaIsoControl();
 
     private final CsvReader reader;
     private final List<String> regions;
@@ -284,7 +281,11 @@ final class DeviceFileParser {
     static String checkIdentifier(Column column, String text) {
         // A char takes at most 3 bytes, so a short text needs no encoding.
         boolean isTooLong = text.length() * 3 > DeviceIdTable.MAX_ID_BYTES && !DeviceIdTable.isValidId(text);
-        if (isTooLong || CONTROL_CHARACTER.matchesAnyOf(text)) {
+        boolean hasControlCharacter = false;
+        for (int index = 0; index < text.length(); index++) {
+            hasControlCharacter |= Character.isISOControl(text.charAt(index));
+        }
+        if (isTooLong || hasControlCharacter) {
             throw column.createError(
                     "must have at most " + DeviceIdTable.MAX_ID_BYTES + " bytes and no control character");
         }

@@ -2,8 +2,8 @@ package io.gridshed.center.service;
 
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.device.IdentifierColumn;
 import io.gridshed.core.device.IntColumn;
-import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import java.util.Comparator;
 import java.util.List;
@@ -25,10 +25,10 @@ final class DeviceIdentifierCheck {
     DeviceIdentifierCheck(CsvReader reader, DeviceDirectory directory) {
         this.reader = reader;
         this.directory = directory;
-        deviceIds = new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId, Restriction::getDeviceIdsList);
-        homeIds = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
-        substations = new SpellingCheck(reader, "substation", DeviceRecord::getSubstation);
-        feeders = new SpellingCheck(reader, "feeder", DeviceRecord::getFeeder);
+        deviceIds = new SpellingCheck(reader, IdentifierColumn.DEVICE_ID);
+        homeIds = new SpellingCheck(reader, IdentifierColumn.HOME_ID);
+        substations = new SpellingCheck(reader, IdentifierColumn.SUBSTATION);
+        feeders = new SpellingCheck(reader, IdentifierColumn.FEEDER);
     }
 
     /** Compares {@code rows} with each other and with all earlier rows, and throws the defect with the lowest line number. */
@@ -56,7 +56,7 @@ final class DeviceIdentifierCheck {
             deviceIds.checkRestriction(restriction);
         });
         List<SpellingCheck> checks = List.of(deviceIds, homeIds, substations, feeders);
-        SpellingCheck.checkDirectory(directory, checks, /* includesRemoved= */ false);
+        checks.forEach(check -> check.checkDirectory(directory, /* includesRemoved= */ false));
         return checks.stream().map(SpellingCheck::createConcurrentCheck).toList();
     }
 

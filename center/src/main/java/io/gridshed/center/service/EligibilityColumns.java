@@ -1,5 +1,6 @@
 package io.gridshed.center.service;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
@@ -23,6 +24,7 @@ final class EligibilityColumns {
             KnownColumns.matchWords(KnownColumns.TABLE.unrelatedWords());
 
     private final List<Column> exemptFlags;
+    private final List<Column> flagColumns;
     private final Map<Column, String> inactiveCodeByColumn = new LinkedHashMap<>();
     private final Map<Column, Predicate<String>> isQuestionableByColumn = new LinkedHashMap<>();
 
@@ -31,6 +33,7 @@ final class EligibilityColumns {
         exemptFlags = reader.listColumns("exempt");
         reader.listColumns("inactive").forEach(column -> inactiveCodeByColumn.put(column, "yes"));
         reader.listColumns("active").forEach(column -> inactiveCodeByColumn.put(column, "no"));
+        flagColumns = ImmutableList.copyOf(Iterables.concat(inactiveCodeByColumn.keySet(), exemptFlags));
         for (Column column : reader.listUndeclaredColumns()) {
             boolean isUnrelated = HAS_UNRELATED_WORD.test(column.getName());
             Predicate<String> isQuestionable =
@@ -48,10 +51,10 @@ final class EligibilityColumns {
 
     /** Returns false if the mapping skips the row, and throws if it is inactive otherwise. */
     boolean checkActive() {
-        if (Iterables.any(
-                Iterables.concat(inactiveCodeByColumn.keySet(), exemptFlags),
-                column -> column.getRawText().equalsIgnoreCase(ColumnMapping.SKIP))) {
-            return false;
+        for (Column column : flagColumns) {
+            if (column.getRawText().equalsIgnoreCase(ColumnMapping.SKIP)) {
+                return false;
+            }
         }
         inactiveCodeByColumn.forEach((column, inactiveCode) -> {
             if (column.getCode().equals(inactiveCode)) {

@@ -11,7 +11,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionKind;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.core.center.DeviceDirectory;
-import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.device.IdentifierColumn;
 import io.gridshed.core.region.proto.Restriction;
 import java.io.IOException;
 import java.time.Instant;
@@ -59,9 +59,8 @@ final class ExemptionFileParser {
         reasons = reader.listColumns("reason");
         ends = reader.getColumn("until");
         reader.checkSimilarNames();
-        deviceSpellings =
-                new SpellingCheck(reader, "device_id", DeviceRecord::getDeviceId, Restriction::getDeviceIdsList);
-        homeSpellings = new SpellingCheck(reader, "home_id", DeviceRecord::getHomeId, Restriction::getHomeIdsList);
+        deviceSpellings = new SpellingCheck(reader, IdentifierColumn.DEVICE_ID);
+        homeSpellings = new SpellingCheck(reader, IdentifierColumn.HOME_ID);
     }
 
     List<Row> parseRows(DeviceDirectory directory, Stream<Restriction> restrictions) throws IOException {
@@ -79,7 +78,8 @@ final class ExemptionFileParser {
             deviceSpellings.compareRestriction(restriction);
             homeSpellings.compareRestriction(restriction);
         });
-        SpellingCheck.checkDirectory(directory, List.of(deviceSpellings, homeSpellings), /* includesRemoved= */ true);
+        deviceSpellings.checkDirectory(directory, /* includesRemoved= */ true);
+        homeSpellings.checkDirectory(directory, /* includesRemoved= */ true);
         DateFormat dateFormat = reader.getMapping().dateFormat();
         DateFormat format = dateFormat == null
                 ? DateFormat.inferFormat(Lists.transform(rows, TextRow::end)).orElse(null)

@@ -1,13 +1,12 @@
 package io.gridshed.center.service;
 
-import com.google.common.base.CharMatcher;
 import io.gridshed.client.csv.ColumnMapping.IdentifierRule;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.IdentifierColumn;
 import io.gridshed.core.device.Spellings;
-import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.Restriction;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -18,17 +17,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Refuses an identifier in one column of a file that is a second spelling of another. Identifiers are compared exactly
  * everywhere else, so {@code H284} would be a new home without the exemption of {@code h284}. A mapping can declare which differences count.
  *
- * <p>Memory is linear in the file's identifiers, and the directory is scanned once for all columns.
+ * <p>Memory is linear in the file's identifiers.
  */
 final class SpellingCheck {
     private static final int PAGE_SIZE = 4096;
-    private static final CharMatcher CSV_SYNTAX = CharMatcher.anyOf("\",;|");
 
     /** An identifier's offset, line number and share of the hash table. */
     private static final int OVERHEAD_BYTES = 32;
@@ -36,13 +34,15 @@ final class SpellingCheck {
     private final CsvReader reader;
     private final String columnName;
     private final IdentifierRule rule;
-    private final Function<DeviceRecord, String> getEnrolledId;
-    private final Function<Restriction, List<String>> getExemptIds;
+    private final IdentifierColumn column;
     /** The first occurrence of each identifier. */
     private final List<IdOccurrences> pages = new ArrayList<>();
 
     private final Long2IntOpenHashMap indexByFoldedHash = new Long2IntOpenHashMap();
     private final BitSet enrolledIndexes = new BitSet();
+
+    /** The identifiers that {@link #checkNewId} may refuse. */
+    private final BitSet unusualIndexes = new BitSet();
     /** The identifiers that a removed device or an exemption has. */
     private final BitSet unenrolledIndexes = new BitSet();
 
@@ -59,6 +59,7 @@ final class SpellingCheck {
     static final class Batch {
         private final IdOccurrences ids = new IdOccurrences();
         private final LongArrayList foldedHashes = new LongArrayList();
+        private final BitSet unusualPositions = new BitSet();
         private final IdentifierRule rule;
         private boolean hasIntactInteger;
 
@@ -75,26 +76,18 @@ final class SpellingCheck {
         void addId(String id, long lineNumber) {
             if (!id.isEmpty()) {
                 addUnchangedId(id);
+                unusualPositions.set(ids.getCount(), isUnusual(id));
                 ids.addId(id, lineNumber);
                 foldedHashes.add(rule.computeHash(id));
             }
         }
     }
 
-    SpellingCheck(CsvReader reader, String columnName, Function<DeviceRecord, String> getEnrolledId) {
-        this(reader, columnName, getEnrolledId, _ -> List.of());
-    }
-
-    SpellingCheck(
-            CsvReader reader,
-            String columnName,
-            Function<DeviceRecord, String> getEnrolledId,
-            Function<Restriction, List<String>> getExemptIds) {
-        this.getExemptIds = getExemptIds;
+    SpellingCheck(CsvReader reader, IdentifierColumn column) {
         this.reader = reader;
-        this.columnName = columnName;
+        this.column = column;
+        columnName = column.getColumnName();
         rule = reader.getMapping().getIdentifierRule(columnName);
-        this.getEnrolledId = getEnrolledId;
         indexByFoldedHash.defaultReturnValue(DeviceIdTable.NOT_FOUND);
     }
 
@@ -125,6 +118,9 @@ final class SpellingCheck {
                     pages.add(new IdOccurrences());
                 }
                 pages.getLast().copyId(ids, position);
+                if (batch.unusualPositions.get(position)) {
+                    unusualIndexes.set(idCount);
+                }
                 heapBytes += OVERHEAD_BYTES + ids.getByteCount(position);
 
             } else if (earlierIndex == DeviceIdTable.NOT_FOUND
@@ -169,7 +165,7 @@ final class SpellingCheck {
 
     /** Throws if the file has another spelling of an identifier of {@code restriction}, which lacks that spelling. */
     void checkRestriction(Restriction restriction) {
-        List<String> exemptIds = getExemptIds.apply(restriction);
+        List<String> exemptIds = column.listIds(restriction);
         for (String exemptId : exemptIds) {
 
             int index = findIndex(exemptId);
@@ -183,7 +179,7 @@ final class SpellingCheck {
 
     /** Makes {@link #checkDirectory} treat the identifiers of {@code restriction} as it does those of a removed device. */
     void compareRestriction(Restriction restriction) {
-        getExemptIds.apply(restriction).forEach(id -> compareId(id, /* isEnrolled= */ false, "an exemption"));
+        column.listIds(restriction).forEach(id -> compareId(id, /* isEnrolled= */ false, "an exemption"));
     }
 
     /**
@@ -191,18 +187,20 @@ final class SpellingCheck {
      *
      * @param includesRemoved whether removed devices count. A device file may correct their spellings.
      */
-    static void checkDirectory(DeviceDirectory directory, List<SpellingCheck> checks, boolean includesRemoved) {
-        List<SpellingCheck> nonEmptyChecks =
-                checks.stream().filter(check -> !check.pages.isEmpty()).toList();
-        for (int index = 0; !nonEmptyChecks.isEmpty() && index < directory.getDeviceCount(); index++) {
-            boolean isEnrolled = !directory.getFinalRegion(index).isEmpty();
-            if (isEnrolled || includesRemoved) {
-                DeviceRecord device = directory.getRecord(index);
-                String source = isEnrolled ? "the registry" : "the record of a removed device";
-                nonEmptyChecks.forEach(check -> check.compareId(check.getEnrolledId.apply(device), isEnrolled, source));
-            }
+    void checkDirectory(DeviceDirectory directory, boolean includesRemoved) {
+        if (pages.isEmpty()) {
+            return;
         }
-        nonEmptyChecks.forEach(SpellingCheck::checkKnownSpellings);
+        Predicate<String> isInFile = id -> findIndex(id) != DeviceIdTable.NOT_FOUND;
+        directory
+                .findIds(column, /* isEnrolled= */ true, isInFile)
+                .forEach(id -> compareId(id, /* isEnrolled= */ true, "the registry"));
+        if (includesRemoved) {
+            directory
+                    .findIds(column, /* isEnrolled= */ false, isInFile)
+                    .forEach(id -> compareId(id, /* isEnrolled= */ false, "the record of a removed device"));
+        }
+        checkKnownSpellings();
     }
 
     /** Call it after {@link #checkDirectory}. The result does not refer to this object, and takes 8 bytes per identifier. */
@@ -213,8 +211,7 @@ final class SpellingCheck {
                 foldedHashes.add(entry.getLongKey());
             }
         });
-        return new ConcurrentSpellingCheck(
-                columnName, rule::computeHash, getEnrolledId, getExemptIds, foldedHashes.toLongArray());
+        return new ConcurrentSpellingCheck(column, rule, foldedHashes.toLongArray());
     }
 
     private void compareId(String knownId, boolean isEnrolled, String source) {
@@ -237,11 +234,19 @@ final class SpellingCheck {
                 throw createError(index, other.id(), other.source());
             }
         });
-        for (int index = enrolledIndexes.nextClearBit(0);
-                index < indexByFoldedHash.size();
-                index = enrolledIndexes.nextClearBit(index + 1)) {
-            checkNewId(getId(index), getLineNumber(index));
-        }
+        unusualIndexes.andNot(enrolledIndexes);
+        unusualIndexes.stream().forEach(index -> checkNewId(getId(index), getLineNumber(index)));
+    }
+
+    private static boolean isUnusual(String id) {
+        return !Spellings.isAscii(id)
+                || hasCsvSyntax(id)
+                || Spellings.isRewrittenNumber(id)
+                || (Spellings.isLongInteger(id) && Spellings.isRounded(id));
+    }
+
+    private static boolean hasCsvSyntax(String id) {
+        return id.indexOf('"') >= 0 || id.indexOf(',') >= 0 || id.indexOf(';') >= 0 || id.indexOf('|') >= 0;
     }
 
     private void checkNewId(String id, int lineNumber) {
@@ -249,7 +254,7 @@ final class SpellingCheck {
         if (!visibleId.equals(id)
                 || (columnName.endsWith("_id")
                         && rule.pattern() == null
-                        && CSV_SYNTAX.matchesAnyOf(id)
+                        && hasCsvSyntax(id)
                         && !Spellings.isRewrittenNumber(id))) {
             throw reader.createError(
                     lineNumber,

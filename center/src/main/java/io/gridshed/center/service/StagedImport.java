@@ -40,7 +40,7 @@ final class StagedImport implements Closeable {
     /** A valid record is packed in at most 360 bytes, so a batch is below the limit of a log entry. */
     private static final int MAX_BATCH_DEVICE_COUNT = 8000;
 
-    private static final long MAX_ROW_COUNT = 25_000_000;
+    private static final long MAX_ROW_COUNT = 60_000_000;
 
     private final SeekableByteChannel file;
     private final OutputStream output;

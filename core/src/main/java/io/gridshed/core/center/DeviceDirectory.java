@@ -10,6 +10,7 @@ import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.device.HomeSizes;
+import io.gridshed.core.device.IdentifierColumn;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.OwnershipTable;
@@ -26,9 +27,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Every device that was ever enrolled, with its record and its location, in primitive columns.
@@ -132,6 +135,11 @@ public final class DeviceDirectory {
                 .filter(index -> index != DeviceIdTable.NOT_FOUND)
                 .sorted()
                 .toArray());
+    }
+
+    /** Scans for the distinct identifiers of {@code column} that the thread-safe {@code filter} accepts. */
+    public Stream<String> findIds(IdentifierColumn column, boolean isEnrolled, Predicate<String> filter) {
+        return column.findIds(table, filter, index -> getFinalRegion(index).isEmpty() != isEnrolled);
     }
 
     public String getHomeId(int index) {
@@ -312,16 +320,19 @@ public final class DeviceDirectory {
     }
 
     private DeviceGroup createGroup(int locationIndex, IntColumn indexes, int deviceCount) {
-        var devices = new RoaringBitmap();
-        IntStream.range(0, deviceCount)
-                .filter(index -> indexes.getValue(index) == locationIndex)
-                .forEach(devices::add);
+        RoaringBitmapWriter<RoaringBitmap> devices =
+                RoaringBitmapWriter.writer().runCompress(false).get();
+        for (int index = 0; index < deviceCount; index++) {
+            if (indexes.getValue(index) == locationIndex) {
+                devices.add(index);
+            }
+        }
         Location location = locations.get(locationIndex);
         return DeviceGroup.newBuilder()
                 .setRegion(location.region())
                 .setOwnership(location.ownership())
                 .setDestinationRegion(location.destinationRegion())
-                .setDevices(Bitmaps.encodeBitmap(devices))
+                .setDevices(Bitmaps.encodeBitmap(devices.get()))
                 .build();
     }
 

@@ -10,8 +10,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,14 @@ public final class DeviceIdTable {
     public static final int NOT_FOUND = -1;
     public static final int MAX_ID_BYTES = 64;
 
+    /** The indexes of a smaller table are rebuilt in milliseconds. */
+    static final int MIN_PARALLEL_COUNT = 100_000;
+
     private static final int INDEX_MASK = (1 << 27) - 1;
+
+    /** The identifiers of one parallel task. No two tasks share a word of a bit set. */
+    private static final int BLOCK_SIZE = 4 * Long.SIZE;
+
     private static final int MOVES_PER_ADDITION = 32;
     private static final int PAGE_SHIFT = 16;
     private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
@@ -81,10 +91,13 @@ public final class DeviceIdTable {
             byte[] bytes = ids.get(position).getBytes(UTF_8);
             hashes[position] = computeHash(bytes, 0, bytes.length);
         }
-        AtomicIntegerArray currentSlots = slots;
+        loadSlots(slots, hashes);
+    }
+
+    private void loadSlots(AtomicIntegerArray target, int[] hashes) {
         int contents = 0;
         for (int hash : hashes) {
-            contents |= currentSlots.getPlain(hash & (currentSlots.length() - 1));
+            contents |= target.getPlain(hash & (target.length() - 1));
         }
         prefetchedContents = contents;
     }
@@ -99,6 +112,24 @@ public final class DeviceIdTable {
                 return index;
             }
         }
+    }
+
+    /** Scans the table, on several threads if it is large. */
+    BitSet findIndexes(Predicate<String> filter) {
+        int idCount = count;
+        var words = new long[Math.ceilDiv(idCount, Long.SIZE)];
+        forEachBlock(idCount, (firstIndex, endIndex) -> {
+            for (int index = firstIndex; index < endIndex; index++) {
+                words[index / Long.SIZE] |= filter.test(getId(index)) ? 1L << (index % Long.SIZE) : 0;
+            }
+        });
+        return BitSet.valueOf(words);
+    }
+
+    private static void forEachBlock(int idCount, BiConsumer<Integer, Integer> action) {
+        IntStream blocks = IntStream.range(0, Math.ceilDiv(idCount, BLOCK_SIZE));
+        (idCount < MIN_PARALLEL_COUNT ? blocks : blocks.parallel())
+                .forEach(block -> action.accept(block * BLOCK_SIZE, Math.min(idCount, (block + 1) * BLOCK_SIZE)));
     }
 
     public String getId(int index) {
@@ -183,7 +214,7 @@ public final class DeviceIdTable {
     /** Replaces the slots with a table that has room for another identifier. */
     void rebuildSlots() {
         var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(2 * (count + 1)));
-        insertRange(newSlots, 0, count);
+        forEachBlock(count, (firstIndex, endIndex) -> insertConcurrently(newSlots, firstIndex, endIndex));
         slots = newSlots;
     }
 
@@ -204,7 +235,28 @@ public final class DeviceIdTable {
     }
 
     private void insertRange(AtomicIntegerArray target, int firstIndex, int endIndex) {
-        // Hashing first leaves the second loop with independent cache misses, which the processor overlaps.
+        int[] hashes = computeHashes(firstIndex, endIndex);
+        loadSlots(target, hashes);
+        for (int offset = 0; offset < hashes.length; offset++) {
+            insertIndex(target, firstIndex + offset, hashes[offset]);
+        }
+    }
+
+    /** The order of the insertions decides only which slot an identifier gets, and no result depends on that. */
+    private void insertConcurrently(AtomicIntegerArray target, int firstIndex, int endIndex) {
+        int[] hashes = computeHashes(firstIndex, endIndex);
+        loadSlots(target, hashes);
+        int mask = target.length() - 1;
+        for (int offset = 0; offset < hashes.length; offset++) {
+            int slot = hashes[offset] & mask;
+            while (target.getPlain(slot) != 0
+                    || !target.compareAndSet(slot, 0, encodeSlot(firstIndex + offset, hashes[offset]))) {
+                slot = (slot + 1) & mask;
+            }
+        }
+    }
+
+    private int[] computeHashes(int firstIndex, int endIndex) {
         int[] hashes = new int[endIndex - firstIndex];
         for (int offset = 0; offset < hashes.length; offset++) {
             int address = addresses.getValue(firstIndex + offset);
@@ -212,9 +264,11 @@ public final class DeviceIdTable {
             int start = address & (PAGE_BYTES - 1);
             hashes[offset] = computeHash(page, start + 1, page[start]);
         }
-        for (int offset = 0; offset < hashes.length; offset++) {
-            insertIndex(target, firstIndex + offset, hashes[offset]);
-        }
+        return hashes;
+    }
+
+    private static int encodeSlot(int index, int hash) {
+        return (hash & ~INDEX_MASK) | (index + 1);
     }
 
     private boolean hasBytes(int index, byte[] bytes, int offset, int length) {
@@ -230,7 +284,7 @@ public final class DeviceIdTable {
         while (slots.getPlain(slot) != 0) {
             slot = (slot + 1) & mask;
         }
-        slots.setRelease(slot, (hash & ~INDEX_MASK) | (index + 1));
+        slots.setRelease(slot, encodeSlot(index, hash));
     }
 
     private static int computeHash(byte[] bytes, int offset, int length) {

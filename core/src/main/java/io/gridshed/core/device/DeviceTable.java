@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,9 +39,6 @@ public final class DeviceTable {
     public static final int EXACT_DEVICE_ID = 1;
 
     public static final int EXACT_HOME_ID = 2;
-
-    /** The indexes of a smaller table are rebuilt in milliseconds. */
-    private static final int MIN_PARALLEL_DEVICE_COUNT = 100_000;
 
     /** With many more, the first slots and their page translations are evicted before their use. */
     private static final int PREFETCH_COUNT = 64;
@@ -329,26 +325,22 @@ public final class DeviceTable {
         }
     }
 
-    /** This takes about as long as reading stored indexes from a cold disk would. */
+    /** Stored indexes would more than double the snapshot, and take longer to read from a cold disk. */
     private void rebuildIndexes() {
         List<Runnable> tasks = new ArrayList<>();
+        tasks.add(() -> homeIndex.addColumn(columns[DeviceField.HOME.ordinal()], publishedCount));
+        labelIndexes.forEach(
+                (field, labelIndex) -> tasks.add(() -> labelIndex.addColumn(columns[field.ordinal()], publishedCount)));
         idTables.forEach(table -> tasks.add(table::rebuildSlots));
-        tasks.add(() -> forEachDevice(device -> homeIndex.moveDevice(device, 0, getValue(DeviceField.HOME, device))));
-        labelIndexes.forEach((field, labelIndex) ->
-                tasks.add(() -> forEachDevice(device -> labelIndex.moveDevice(device, 0, getValue(field, device)))));
-        StreamSupport.stream(tasks.spliterator(), publishedCount >= MIN_PARALLEL_DEVICE_COUNT)
+        StreamSupport.stream(tasks.spliterator(), publishedCount >= DeviceIdTable.MIN_PARALLEL_COUNT)
                 .forEach(Runnable::run);
-    }
-
-    private void forEachDevice(IntConsumer action) {
-        IntStream.range(0, publishedCount).forEach(action);
     }
 
     private void setName(DeviceField field, int deviceIndex, String name) {
         setValue(field, deviceIndex, name.isEmpty() ? 0 : getNameTable(field).addId(name) + 1);
     }
 
-    private DeviceIdTable getNameTable(DeviceField field) {
+    DeviceIdTable getNameTable(DeviceField field) {
         return field == DeviceField.HOME ? homeIds : labels;
     }
 

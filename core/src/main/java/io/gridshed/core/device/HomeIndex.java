@@ -28,6 +28,17 @@ final class HomeIndex {
                 previousLinks.setValue(nextLink - 1, previousLink);
             }
         }
+        addDevice(deviceIndex, newHome);
+    }
+
+    /** Fills an empty index from the first {@code deviceCount} values of {@code homes}. */
+    synchronized void addColumn(IntColumn homes, int deviceCount) {
+        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+            addDevice(deviceIndex, homes.getValue(deviceIndex));
+        }
+    }
+
+    private void addDevice(int deviceIndex, int newHome) {
         if (newHome != 0) {
             deviceCountsByHome.setValue(newHome, countDevices(newHome) + 1);
             int nextLink = firstLinksByHome.getValue(newHome);

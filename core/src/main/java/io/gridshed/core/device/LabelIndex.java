@@ -2,50 +2,74 @@ package io.gridshed.core.device;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /** The devices that have each value of one column, so that a narrow scope needs no scan. Thread-safe. */
 final class LabelIndex {
-    private static final int MAX_PENDING_COUNT = 1 << 16;
+    private final Int2ObjectMap<DeviceSet> devicesByValue = new Int2ObjectOpenHashMap<>();
 
-    private final Int2ObjectMap<RoaringBitmap> devicesByValue = new Int2ObjectOpenHashMap<>();
     private final RoaringBitmap labelledDevices = new RoaringBitmap();
 
-    /**
-     * Additions, as a value above a device index. An import visits thousands of bitmaps in random order, and sorting its additions
-     * saves most of their cache misses.
-     */
-    private final LongArrayList pendingAdditions = new LongArrayList();
+    /** A feeder's devices are scattered, so its bitmap takes far more time and memory than a list. It is built on first use. */
+    private static final class DeviceSet {
+        private final RoaringBitmap devices = new RoaringBitmap();
+        private int[] additions = IntArrays.EMPTY_ARRAY;
+        private int additionCount;
+
+        void addDevice(int deviceIndex) {
+            additions = IntArrays.grow(additions, additionCount + 1);
+            additions[additionCount++] = deviceIndex;
+        }
+
+        RoaringBitmap getBitmap() {
+            devices.addN(additions, 0, additionCount);
+            additions = IntArrays.EMPTY_ARRAY;
+            additionCount = 0;
+            return devices;
+        }
+    }
 
     /** The value 0 means no label, and is not indexed. */
     synchronized void moveDevice(int deviceIndex, int oldValue, int newValue) {
         if (oldValue != 0) {
-            applyPendingAdditions();
-            devicesByValue.get(oldValue).remove(deviceIndex);
+            getDevices(oldValue).getBitmap().remove(deviceIndex);
             labelledDevices.remove(deviceIndex);
         }
         if (newValue != 0) {
+            getDevices(newValue).addDevice(deviceIndex);
             labelledDevices.add(deviceIndex);
-            pendingAdditions.add((long) newValue << Integer.SIZE | deviceIndex);
-        }
-        if (pendingAdditions.size() == MAX_PENDING_COUNT) {
-            applyPendingAdditions();
         }
     }
 
-    private void applyPendingAdditions() {
-        LongArrays.unstableSort(pendingAdditions.elements(), 0, pendingAdditions.size());
-        for (int position = 0; position < pendingAdditions.size(); position++) {
-            long addition = pendingAdditions.getLong(position);
-            devicesByValue
-                    .computeIfAbsent((int) (addition >>> Integer.SIZE), (int _) -> new RoaringBitmap())
-                    .add((int) addition);
+    /** Fills an empty index from the first {@code deviceCount} values of {@code column}. */
+    synchronized void addColumn(IntColumn column, int deviceCount) {
+        int[] countsByValue = IntArrays.EMPTY_ARRAY;
+        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+            int value = column.getValue(deviceIndex);
+            countsByValue = IntArrays.grow(countsByValue, value + 1);
+            countsByValue[value]++;
         }
-        pendingAdditions.clear();
+        var sets = new DeviceSet[countsByValue.length];
+        for (int value = 1; value < sets.length; value++) {
+            if (countsByValue[value] > 0) {
+                sets[value] = getDevices(value);
+                sets[value].additions = new int[countsByValue[value]];
+            }
+        }
+        RoaringBitmapWriter<RoaringBitmap> labelled =
+                RoaringBitmapWriter.writer().constantMemory().runCompress(false).get();
+        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+            int value = column.getValue(deviceIndex);
+            if (value != 0) {
+                sets[value].additions[sets[value].additionCount++] = deviceIndex;
+                labelled.add(deviceIndex);
+            }
+        }
+        labelledDevices.or(labelled.get());
     }
 
     synchronized RoaringBitmap filterLabelledDevices(RoaringBitmap devices) {
@@ -53,18 +77,16 @@ final class LabelIndex {
     }
 
     synchronized OptionalInt findFirstDevice(int value, IntPredicate filter) {
-        applyPendingAdditions();
-        return devicesByValue.containsKey(value)
-                ? devicesByValue.get(value).stream().filter(filter).findFirst()
-                : OptionalInt.empty();
+        return getDevices(value).getBitmap().stream().filter(filter).findFirst();
     }
 
     /** Returns a new bitmap of the devices that have one of {@code values}. */
     synchronized RoaringBitmap findDevices(RoaringBitmap values) {
-        applyPendingAdditions();
-        return RoaringBitmap.or(values.stream()
-                .filter(devicesByValue::containsKey)
-                .mapToObj(devicesByValue::get)
-                .iterator());
+        return RoaringBitmap.or(
+                values.stream().mapToObj(value -> getDevices(value).getBitmap()).iterator());
+    }
+
+    private DeviceSet getDevices(int value) {
+        return devicesByValue.computeIfAbsent(value, (int _) -> new DeviceSet());
     }
 }

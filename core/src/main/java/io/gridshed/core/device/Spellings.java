@@ -61,12 +61,13 @@ public final class Spellings {
                 followsSeparator = true;
                 continue;
             }
-            boolean isDigit = Character.isDigit(character);
+            boolean isDigit = isAscii ? character >= '0' && character <= '9' : Character.isDigit(character);
             if (isDigit && followsDigit && followsSeparator) {
                 hash = HashCommon.murmurHash3(hash + '-');
             }
             if (hash != 0 || character != '0') {
-                hash = HashCommon.murmurHash3(hash + Character.toLowerCase(character));
+                hash = HashCommon.murmurHash3(
+                        hash + (isAscii ? Ascii.toLowerCase(character) : Character.toLowerCase(character)));
             }
             followsDigit = isDigit;
             followsSeparator = false;

@@ -8,6 +8,8 @@ import io.gridshed.replication.StateMachine;
 import io.gridshed.replication.proto.SnapshotManifest;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotStore implements StateMachineStorage {
     private static final int FORMAT_VERSION = 1;
+    private static final int CHECKSUM_BUFFER_BYTES = 1 << 17;
     private static final String MANIFEST_FILE = "manifest";
     private static final String DATA_DIRECTORY = "data";
     private static final Duration TRANSFER_IDLE_TIMEOUT = Duration.ofSeconds(10);
@@ -351,10 +355,16 @@ final class SnapshotStore implements StateMachineStorage {
     }
 
     static SnapshotManifest.File describeFile(Path path, String relativePath) throws IOException {
+        var checksum = new CRC32C();
+        try (FileChannel file = FileChannel.open(path)) {
+            for (ByteBuffer buffer = ByteBuffer.allocate(CHECKSUM_BUFFER_BYTES); file.read(buffer.clear()) >= 0; ) {
+                checksum.update(buffer.flip());
+            }
+        }
         return SnapshotManifest.File.newBuilder()
                 .setPath(relativePath)
                 .setSizeBytes(Files.size(path))
-                .setCrc32C(MoreFiles.asByteSource(path).hash(Hashing.crc32c()).asInt())
+                .setCrc32C((int) checksum.getValue())
                 .build();
     }
 }
