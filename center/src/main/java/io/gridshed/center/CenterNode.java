@@ -1,5 +1,9 @@
 package io.gridshed.center;
 
+import io.gridshed.center.payments.PaymentRoutes;
+import io.gridshed.center.payments.PaymentService;
+import io.gridshed.center.payments.PaymentWorker;
+import io.gridshed.center.payments.PublishedResults;
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.log.CenterReplica;
@@ -94,6 +98,10 @@ public final class CenterNode {
         List<Route> routes = new ArrayList<>(CenterRoutes.createRoutes(services));
         routes.add(CenterRoutes.createRebuildRoute(services.regions(), results::listRegionalVersions));
         routes.addAll(results.getRoutes());
+        TaskRunner backgroundTasks = context.createTaskRunner();
+        closer.register(backgroundTasks::close);
+        backgroundTasks.repeatTask("payment-runs", PaymentWorker.POLL_INTERVAL, new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
+        routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
         ObjectStore archiveStore = context.runtime().openArchiveStore(context);
         closer.register(archiveStore::close);
         routes.add(new ClusterArchive(archiveStore, context.config(), context.secrets()).createStatusRoute(clock));

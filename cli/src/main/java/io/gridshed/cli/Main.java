@@ -1,5 +1,6 @@
 package io.gridshed.cli;
 
+import io.gridshed.cli.payments.PaymentCommand;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.ArchiveCommand;
 import io.gridshed.cli.backup.BackupCommand;
@@ -82,6 +83,7 @@ public final class Main {
             HomeCommand.class,
             ExemptionCommand.class,
             ProgramCommand.class,
+            PaymentCommand.class,
             FeederCommand.class,
             MappingCommand.class,
             RegionCommand.class,

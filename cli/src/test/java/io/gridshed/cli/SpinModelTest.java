@@ -23,6 +23,7 @@ class SpinModelTest {
             "archive.pml",
             "commands.pml",
             "connector.pml",
+            "ledger.pml",
             "membership.pml",
             "observations.pml",
             "ownership.pml",

@@ -45,10 +45,11 @@ class TutorialTest {
 
             String output = Files.readString(outputFile);
             assertThat(hasExited && shell.exitValue() == 0).as(output).isTrue();
-            assertThat(Files.readAllLines(directory.resolve("statement/homes.csv")))
+            assertThat(Files.readAllLines(directory.resolve("billing.csv")))
                     .as(output)
                     .hasSizeGreaterThan(20)
-                    .noneMatch(line -> line.startsWith("h7,"));
+                    .noneMatch(line -> line.contains(",h7,"));
+            assertThat(output).containsPattern("has earned \\$26\\.\\d\\d");
         } finally {
             shell.descendants().forEach(ProcessHandle::destroyForcibly);
             shell.destroyForcibly();

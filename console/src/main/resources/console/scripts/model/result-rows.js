@@ -22,6 +22,7 @@ const ADDED_COLUMNS = [
   "interval_shares",
   "curtailed_spans",
   "unit",
+  "program",
 ];
 
 /**
@@ -66,6 +67,7 @@ export function flattenRow({ participant, ...row }) {
         .map((span) => `${span.start_seconds}..${span.end_seconds}:${span.source}`)
         .join(" "),
       unit: participant.unit ? `${participant.unit.first}..${participant.unit.last}` : "",
+      program: participant.program ?? "",
     }),
   };
 }

@@ -1,4 +1,4 @@
-/** @file One home: what each of its devices is doing, its exemptions and its commands. */
+/** @file One home: what each of its devices is doing, its exemptions, its earnings and its commands. */
 
 import { ApiError, encodePath } from "../core/api.js";
 import { html } from "../core/dom.js";
@@ -15,6 +15,7 @@ import {
   renderTable,
 } from "../views/components.js";
 import { createStateColumns, renderDeviceSearch } from "../views/device-state.js";
+import { renderEarnings } from "../views/earnings.js";
 import { renderExemptionTable } from "./exemptions.js";
 
 /** @import { Context, Page } from "../core/context.js" */
@@ -29,10 +30,15 @@ export function createHomePage(context, parameters) {
   const homeId = parameters.get("home") ?? "";
   /** @type {Resource<Api.HomeDetails>} */
   const home = context.createResource(() => context.api.readJson(encodePath`v1/homes/${homeId}`), LIVE_INTERVAL_MILLIS);
+  /** @type {Resource<Api.HomeEarnings> | undefined} */
+  const earnings =
+    context.isCenter && context.hasPermission("read_earnings")
+      ? context.createResource(() => context.api.readJson(encodePath`v1/homes/${homeId}/earnings`))
+      : undefined;
   const title = `Home ${homeId}`;
   return {
     title,
-    resources: [home],
+    resources: earnings ? [home, earnings] : [home],
     renderPage: () => [
       renderPageHeader(title, undefined, renderDeviceSearch()),
       home.error instanceof ApiError && home.error.hasType("not-found")
@@ -62,6 +68,7 @@ export function createHomePage(context, parameters) {
                   "Exemptions and opt-outs",
                   renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
                 ),
+              earnings && renderEarnings(context, earnings, devices[0]?.region),
               renderPanel("Commands, newest first", renderHistory(context, devices)),
             ]),
           ),

@@ -70,10 +70,7 @@ public final class ProgramService {
     }
 
     private static UpdateProgram convertLimits(String name, ProgramLimits limits) {
-        // A device file's program is normalized too.
-        String normalizedName = Checks.normalizeName(name);
-        checkName(normalizedName);
-        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(normalizedName);
+        UpdateProgram.Builder update = UpdateProgram.newBuilder().setName(normalizeName(name));
         Optional.ofNullable(limits.maxEventsPerSeason()).ifPresent(update::setMaxEventsPerSeason);
         Optional.ofNullable(limits.maxEventDurationS())
                 .ifPresent(seconds -> update.setMaxEventDurationMillis(seconds * 1000));
@@ -82,10 +79,13 @@ public final class ProgramService {
         return update.build();
     }
 
-    private static void checkName(String name) {
+    /** Checks a program's name, and normalizes it as a device file's is. */
+    public static String normalizeName(String text) {
+        String name = Checks.normalizeName(text);
         Checks.checkInput(
                 DeviceIdTable.isValidId(name),
                 "A program's name must have 1 to " + DeviceIdTable.MAX_ID_BYTES + " bytes");
+        return name;
     }
 
     private static ProgramDefinition describeProgram(Program program) {

@@ -100,6 +100,12 @@ public final class RequestRunner {
         }
     }
 
+    /** Answers a gated request that concerns no region. */
+    public OperationResponse acknowledgeWhenArchived(Decision decision) {
+        awaitArchived(decision);
+        return awaitDelivery(decision, Duration.ZERO);
+    }
+
     /** The center's own keys belong to no principal. */
     private static boolean belongsToCaller(Decision decision, Caller caller) {
         return caller.tokenId().isEmpty() || decision.getPrincipal().equals(caller.principal());

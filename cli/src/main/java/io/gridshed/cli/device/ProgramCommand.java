@@ -1,5 +1,10 @@
 package io.gridshed.cli.device;
 
+import io.gridshed.client.operator.ApiRequest;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.client.payments.ProgramRate;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
@@ -10,18 +15,19 @@ import io.gridshed.client.operator.ProgramDefinition;
 import io.gridshed.client.operator.ProgramLimits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code gridshed program}. */
 @Command(
         name = "program",
-        description = "Set and list the limits of programs.",
+        description = "Set the limits and rates of programs, and list them.",
         subcommands = {ProgramCommand.SetLimits.class, ProgramCommand.ListPrograms.class})
 public final class ProgramCommand {
     @Command(
             name = "set",
-            description = "Define a program, or change its limits. An option that is left out keeps its value.")
+            description = "Define a program, or change its limits and rates. An option that is left out keeps its value.")
     static final class SetLimits extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "As in the program column of the device file.")
         private String name = "";
@@ -52,6 +58,9 @@ public final class ProgramCommand {
         @Option(names = "--clear", description = "Remove the limits that are left out.")
         private boolean shouldClear;
 
+        @Mixin
+        private RateOptions rateOptions = new RateOptions();
+
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) {
             var limits = new ProgramLimits(
@@ -59,6 +68,15 @@ public final class ProgramCommand {
                     maxEventDurationS,
                     minRestS,
                     getTimes().parseTime("--season-start", seasonStart));
+            ProgramRate rate = rateOptions.createRate(name, getTimes()).orElse(null);
+            if (rate != null) {
+                boolean hasOnlyRate = !shouldClear && limits.equals(new ProgramLimits(null, null, null, null));
+                String rateKey = hasOnlyRate ? idempotencyKey : UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString();
+                OperationResponse response = client.sendChange(rateKey, ApiRequest.createRequest("POST", ProgramRate.PATH).withJson(rate));
+                if (hasOnlyRate || response.outcome() != Outcome.ACKNOWLEDGED) {
+                    return response;
+                }
+            }
             return shouldClear
                     ? client.putProgram(idempotencyKey, name, limits)
                     : client.updateProgram(idempotencyKey, name, limits);

@@ -36,6 +36,11 @@ public enum Permission {
     /** Import and correct readings. */
     WRITE_READINGS,
     REQUEST_RESULTS,
+    /** What one home has earned, with its shed in each event. */
+    READ_EARNINGS,
+    /** Start, read and export payment runs. */
+    RUN_PAYMENTS,
+    APPROVE_PAYMENTS,
     READ_AUDIT_LOG,
     READ_OPENADR,
     WRITE_OPENADR,

@@ -60,7 +60,12 @@ public final class Checks {
         }
     }
 
-    static void checkTime(String field, @Nullable Instant value) {
+    public static void checkDecimal(String field, @Nullable BigDecimal value, double min, double max, int maxScale) {
+        checkRange(field, value, min, max);
+        checkInput(value == null || value.stripTrailingZeros().scale() <= maxScale, "%s=%s has more than %d decimal places".formatted(field, value, maxScale));
+    }
+
+    public static void checkTime(String field, @Nullable Instant value) {
         checkInput(
                 value == null || (value.isAfter(MIN_TIME) && value.isBefore(MAX_TIME)),
                 field + "=" + value + " must be in the years 2000 to 2098");
@@ -89,7 +94,7 @@ public final class Checks {
     }
 
     /** Like {@link #normalizeIds}, for the names of homes, substations and feeders. */
-    static List<String> normalizeNames(String field, @Nullable List<String> names) {
+    public static List<String> normalizeNames(String field, @Nullable List<String> names) {
         // Normalization can lengthen a name, so the limit is checked again.
         return normalizeIds(
                 field,

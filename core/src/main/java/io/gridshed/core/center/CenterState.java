@@ -1,5 +1,6 @@
 package io.gridshed.core.center;
 
+import com.google.protobuf.BoolValue;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.AmendEvent;
@@ -48,6 +49,7 @@ public final class CenterState {
     private final ResultVersionChains resultVersions;
     private final DecisionTable decisions;
     private final AuditLog auditLog;
+    private final PaymentLedger ledger;
     private final RecordStore store;
     private final EventTable events;
     private final MeterRegistry meters;
@@ -89,6 +91,7 @@ public final class CenterState {
         decisions = new DecisionTable(store);
         meters = new MeterRegistry(store);
         auditLog = new AuditLog(store);
+        ledger = new PaymentLedger(store);
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
@@ -129,6 +132,10 @@ public final class CenterState {
 
     public RestrictionTable getRestrictions() {
         return restrictions;
+    }
+
+    public PaymentLedger getLedger() {
+        return ledger;
     }
 
     public AuditLog getAuditLog() {
@@ -198,6 +205,9 @@ public final class CenterState {
             case RESULT_VERSION -> {
                 openAdr.recordResultVersion(entry.getResultVersion().getEventId());
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
+            }
+            case RUN_STEP -> {
+                return BoolValue.of(ledger.applyStep(entry.getRunStep())).toByteArray();
             }
             case REQUEST_BATCH ->
                 entry.getRequestBatch().getRequestsList().forEach(request -> decideOnce(request, nowMillis));
@@ -382,6 +392,7 @@ public final class CenterState {
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);
+            case PAYMENT -> ledger.applyRequest(request.getPayment(), request.getPrincipal(), nowMillis);
             case OPERATION_NOT_SET -> Decision.getDefaultInstance();
         };
     }

@@ -5,7 +5,7 @@ import io.gridshed.core.center.proto.OperatorRequestOrBuilder;
 
 /**
  * Selects the center's entries that nobody may learn of before they are archived, because {@link CenterRecovery} could not
- * merge them from the cells: imports, moves, keys, programs, tokens, epochs and results.
+ * merge them from the cells: imports, moves, keys, programs, tokens, epochs, results and payments.
  */
 public final class GatedEntries {
     private GatedEntries() {}
@@ -30,6 +30,7 @@ public final class GatedEntries {
             case REQUEST -> isGatedRequest(entry.getRequest());
             case REQUEST_BATCH ->
                 entry.getRequestBatch().getRequestsList().stream().anyMatch(GatedEntries::isGatedRequest);
+            case RUN_STEP -> entry.getRunStep().hasFinish();
             case ITEM_DELIVERED -> entry.getItemDelivered().getTransferRecordsCount() > 0;
             case EVENT_DELIVERED, REBALANCE_SHARES, MERGE_LOCAL_ACTION, RECORD_ROLLBACK, EVENTS_FINISHED -> false;
             default -> true;

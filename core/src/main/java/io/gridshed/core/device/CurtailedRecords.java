@@ -21,7 +21,7 @@ public final class CurtailedRecords {
     public static DeviceRecord selectResultFields(DeviceRecord device) {
         return DeviceRecord.newBuilder()
                 .setHomeId(device.getHomeId())
-                .setFeeder(device.getFeeder())
+                .setFeeder(device.getFeeder()).setProgram(device.getProgram())
                 .setMeteringKind(device.getMeteringKind())
                 .build();
     }

@@ -1,5 +1,6 @@
 package io.gridshed.core.results;
 
+import static java.util.Objects.requireNonNullElse;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
@@ -240,7 +241,8 @@ public final class EventParticipants {
                 shares.handoverSeconds(),
                 hasShares ? intervalShares : null,
                 hasShares ? ownership.listSpans(member, timeline) : null,
-                hasShares ? findUnit(deviceIndex, previous) : null);
+                hasShares ? findUnit(deviceIndex, previous) : null,
+                hasShares ? requireNonNullElse(previous == null ? null : previous.program(), record.getProgram()) : null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

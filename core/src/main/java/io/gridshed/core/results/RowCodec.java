@@ -1,5 +1,6 @@
 package io.gridshed.core.results;
 
+import com.google.common.base.Strings;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -65,7 +66,7 @@ public final class RowCodec {
             "ramp_out_shed_wh",
             "interval_shares",
             "curtailed_spans",
-            "unit");
+            "unit", "program");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -135,6 +136,7 @@ public final class RowCodec {
                     span -> span.startSeconds() + ".." + span.endSeconds() + ":" + span.source()));
             UnitSpan unit = participant.unit();
             fields.add(unit == null ? "" : unit.first() + ".." + unit.last());
+            fields.add(Strings.nullToEmpty(participant.program()));
         }
         return fields;
     }
@@ -160,7 +162,7 @@ public final class RowCodec {
                         isVersion1 ? null : Integer.valueOf(addedField.next()),
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseShare) : null,
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null,
-                        sharingField.hasNext() ? parseUnit(sharingField.next()) : null),
+                        sharingField.hasNext() ? parseUnit(sharingField.next()) : null, sharingField.hasNext() ? sharingField.next() : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),

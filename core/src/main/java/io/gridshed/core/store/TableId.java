@@ -72,6 +72,20 @@ public enum TableId {
     /** Account identifier, a zero byte, the identifier of a meter that the account has or had: that identifier. */
     ACCOUNT_METERS(52),
 
+    // The center's payments.
+    /** Program: {@code RateList}. */
+    RATES(100),
+    /** Run number: {@code RunRecord}. */
+    PAYMENT_RUNS(101),
+    /** Run number, item index: {@code LedgerItem}. */
+    LEDGER_ITEMS(102),
+    /** The subject's field number, event identifier or season: {@code ItemList}. */
+    LEDGER_SUBJECTS(103),
+    /** Bucket, run number, item index: {@code LedgerPage}. */
+    LEDGER_PAGES(104),
+    /** Run number: the same. */
+    UNPURGED_RUNS(105),
+
     // A region's result state.
     /** Attempt identifier, part index: the part's content. */
     RESULT_PARTS(64),

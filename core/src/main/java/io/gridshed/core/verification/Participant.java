@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     one. It is null before method version 4.
  * @param curtailedSpans in time order, if another event curtails participants during the window; null before method version 4
  * @param unit the devices that were randomized together with this one; null if there is none, and before method version 4
+ * @param program empty if the device has none; null before method version 4
  */
 public record Participant(
         String deviceId,
@@ -34,7 +35,8 @@ public record Participant(
         @Nullable Integer handoverSeconds,
         @Nullable List<IntervalShare> intervalShares,
         @Nullable List<CurtailedSpan> curtailedSpans,
-        @Nullable UnitSpan unit) {
+        @Nullable UnitSpan unit,
+        @Nullable String program) {
     public static final String BATTERY_TYPE = "battery";
 
     /** Describes a metered device that no control log knows, such as one from a readings file. */
@@ -54,7 +56,7 @@ public record Participant(
                 0,
                 List.of(),
                 List.of(),
-                /* unit= */ null);
+                /* unit= */ null, /* program= */ "");
     }
 
     public Participant withUnit(@Nullable UnitSpan newUnit) {
@@ -72,7 +74,7 @@ public record Participant(
                 handoverSeconds,
                 intervalShares,
                 curtailedSpans,
-                newUnit);
+                newUnit, program);
     }
 
     public UnitSpan resolveUnit() {

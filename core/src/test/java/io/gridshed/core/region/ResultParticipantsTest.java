@@ -381,7 +381,7 @@ class ResultParticipantsTest {
                 0,
                 /* intervalShares= */ null,
                 /* curtailedSpans= */ null,
-                /* unit= */ null);
+                /* unit= */ null, /* program= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,

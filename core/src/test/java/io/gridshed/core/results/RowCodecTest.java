@@ -32,7 +32,7 @@ class RowCodecTest {
                     17,
                     List.of(new IntervalShare(-2, 3, 40_000, 300_000, 7)),
                     List.of(new CurtailedSpan(-30, 40, CurtailedSpan.Source.FINISHED)),
-                    new UnitSpan(5, 9)),
+                    new UnitSpan(5, 9), "cooling"),
             BaselineMethod.PJM_4_OF_5,
             -12,
             400,
@@ -69,7 +69,7 @@ class RowCodecTest {
         assertThat(String.join("|", RowCodec.formatFields(ROW)))
                 .isEqualTo(
                         "=Zähler, 1|7|h1||thermostat|2|treated|curtail@2026-08-14T21:00:00Z#9|0..1 5..9|pjm_4_of_5"
-                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished|5..9");
+                                + "|-12|400|30|0|1|2 3 4 7|add -5/3|missing_readings fallback|44|ab|runtime|17|3|-4|-2..3:40000/300000:7|-30..40:finished|5..9|cooling");
         assertThat(RowCodec.encodeFields(List.of("ä", ""))).containsExactly(0, 0, 0, 2, 0xc3, 0xa4, 0, 0, 0, 0);
     }
 }

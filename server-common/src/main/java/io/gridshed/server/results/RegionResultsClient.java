@@ -1,5 +1,7 @@
 package io.gridshed.server.results;
 
+import io.gridshed.client.results.ResultResponses;
+import io.gridshed.core.verification.ResultRow;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.core.results.PublishedManifest;
@@ -85,6 +87,13 @@ public final class RegionResultsClient {
 
     public VersionChanges listNewVersions(VersionChangesRequest request) {
         return callRegion(LIST_TIMEOUT, LIST_HEDGE_DELAY, stub -> stub.listNewVersions(request));
+    }
+
+    /** Fails with NOT_FOUND if the region has lost {@code version}. */
+    public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
+        var request = ReadPageRequest.newBuilder().setEventId(version.manifest().eventId()).setVersion(version.manifest().version())
+                .setExpectedHash(version.hash()).setPageIndex(pageIndex).build();
+        return ResultEncoding.decompressJson(readPageJson(request), ResultResponses.Rows.class).rows();
     }
 
     ByteString readPageJson(ReadPageRequest request) {

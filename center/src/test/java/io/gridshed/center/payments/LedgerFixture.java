@@ -1,0 +1,180 @@
+package io.gridshed.center.payments;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.reflect.Reflection;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.service.Caller;
+import io.gridshed.client.payments.PaymentRun;
+import io.gridshed.client.payments.PaymentRunRequest;
+import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.premises.proto.MeterBatch;
+import io.gridshed.core.premises.proto.MeterPeriod;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.PublishedManifest;
+import io.gridshed.core.results.RegionalManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.replication.ReplicatedLog;
+import io.gridshed.server.node.SystemTimeSource;
+import io.grpc.Status;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
+/** A center on an in-memory log, with scripted result rows. */
+final class LedgerFixture implements ResultSource {
+    static final Instant FIRST_DAY = Instant.parse("2026-07-01T17:00:00Z");
+
+    private static final ObjectMapper LENIENT_MAPPER = new ObjectMapper().findAndRegisterModules();
+
+    final CenterReplica replica;
+    final PaymentService payments;
+
+    /** Runs before each step of a payment run is appended. */
+    Runnable stepListener = () -> {};
+
+    boolean isRegionReachable = true;
+
+    private final ListMultimap<String, ResultVersion> deviceVersions = ArrayListMultimap.create();
+    private final ListMultimap<String, ResultVersion> premisesVersions = ArrayListMultimap.create();
+    private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
+    private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
+
+    LedgerFixture() {
+        var log = new InMemoryLog(stateMachine);
+        ReplicatedLog observedLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
+            if (method.getName().equals("appendEntry") && CenterEntry.parseFrom((byte[]) arguments[0]).hasRunStep()) {
+                stepListener.run();
+            }
+            return method.invoke(log, arguments);
+        });
+        replica = CenterReplica.createReplica(stateMachine, observedLog, SystemTimeSource.INSTANCE, List.of("north"));
+        await().until(replica::isLeader);
+        payments = new PaymentService(replica);
+    }
+
+    static Caller createCaller() {
+        return new Caller("admin", UUID.randomUUID().toString());
+    }
+
+    static Instant getDay(int dayOffset) {
+        return FIRST_DAY.plus(Duration.ofDays(dayOffset));
+    }
+
+    void setRate(String program, int dayOffset, String usdPerKwh, String usdPerEvent, String usdPerSeason) {
+        payments.putRate(createCaller(), new ProgramRate(program, getDay(dayOffset), new BigDecimal(usdPerKwh), new BigDecimal(usdPerEvent), new BigDecimal(usdPerSeason), null, null));
+    }
+
+    void enrollDevice(String deviceId, String program) {
+        replica.appendEntry(CenterEntry.newBuilder().setImportDevices(DeviceBatch.newBuilder().setRequestId(deviceId).setRegion("north")
+                .addDevices(DeviceRecord.newBuilder().setDeviceId(deviceId).setRatedWatts(1000).setProgram(program))));
+    }
+
+    void setAccount(String homeId, String accountId, int dayOffset) {
+        replica.readState(CenterState::getMeters).applyBatch(MeterBatch.newBuilder().addPeriods(MeterPeriod.newBuilder().setMeterId(homeId).setHomeId(homeId)
+                .setAccountId(accountId).setStartMillis(getDay(dayOffset).toEpochMilli()).setEndMillis(Long.MAX_VALUE)).build(), 0);
+    }
+
+    void createEvent(String eventId, int dayOffset) {
+        long startMillis = getDay(dayOffset).toEpochMilli();
+        CreateEvent.Builder creation = CreateEvent.newBuilder().putCapacityWatts("north", 1e6)
+                .setEvent(EventRecord.newBuilder().setEventId(eventId).setTargetWatts(1000).setStartMillis(startMillis).setEndMillis(startMillis + 3_600_000));
+        stateMachine.readState(state -> state.applyEntry(CenterEntry.newBuilder().setFormatVersion(CenterState.FORMAT.currentVersion()).setTimeMillis(startMillis)
+                .addRegions("north").setRequest(OperatorRequest.newBuilder().setRequestId(eventId).setCreateEvent(creation)).build()));
+    }
+
+    /** Each row is "DEVICE HOME WH", where a control has "control" for WH. It has no program, like a row of an earlier release. */
+    void publishResult(String eventId, BaselineMethod method, String... rows) {
+        deviceVersions.put(eventId, createVersion(eventId, deviceVersions.get(eventId).size() + 1, method, rows));
+    }
+
+    void publishResult(String eventId, String... rows) {
+        publishResult(eventId, BaselineMethod.CONTROL_GROUP, rows);
+    }
+
+    void publishPremisesResult(String eventId, String... rows) {
+        premisesVersions.put(eventId, createVersion(eventId, 1, BaselineMethod.CONTROL_GROUP, rows));
+    }
+
+    long startRun(int endDayOffset) {
+        return payments.startRun(createCaller(), new PaymentRunRequest(getDay(endDayOffset), null)).run();
+    }
+
+    void processRuns() {
+        new PaymentWorker(replica, this).processRuns();
+    }
+
+    PaymentRun completeAndApproveRun(int endDayOffset) {
+        long runNumber = startRun(endDayOffset);
+        processRuns();
+        return payments.approveRun(createCaller(), runNumber);
+    }
+
+    /** Returns the rows as "account_id,home_id,program,amount_cents". */
+    List<String> readBilling(PaymentRun run) throws IOException {
+        var output = new ByteArrayOutputStream();
+        payments.exportBilling(run.run(), output);
+        return output.toString(UTF_8).lines().skip(1).map(line -> line.replaceFirst("^R\\d+-\\d+,\\d+,", "")).toList();
+    }
+
+    @Override
+    public List<ResultVersion> listDeviceVersions(String eventId) {
+        return deviceVersions.get(eventId);
+    }
+
+    @Override
+    public List<ResultVersion> listPremisesVersions(String eventId) {
+        return premisesVersions.get(eventId);
+    }
+
+    @Override
+    public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
+        if (!isRegionReachable) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+        }
+        return requireNonNull(rowsByHash.get(version.hash()));
+    }
+
+    private ResultVersion createVersion(String eventId, int version, BaselineMethod method, String... rows) {
+        var signed = new SignedManifest("document " + rowsByHash.size(), "");
+        rowsByHash.put(signed.computeHash(), Arrays.stream(rows).map(LedgerFixture::parseRow).toList());
+        EventManifest manifest = LENIENT_MAPPER.convertValue(Map.of("eventId", eventId, "version", version, "stage", "FINAL", "missingRegions", List.of(),
+                "totals", Map.of("treatedCount", 1, "flagCounts", Map.of())), EventManifest.class);
+        var parameters = new VerificationParameters(method, FIRST_DAY, FIRST_DAY, 300, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
+        RegionalManifest regional = LENIENT_MAPPER.convertValue(Map.of("region", "north", "pageCount", 1, "parameters", parameters), RegionalManifest.class);
+        return new ResultVersion(new PublishedManifest<>(signed.computeHash(), manifest, signed), List.of(new PublishedManifest<>(signed.computeHash(), regional, signed)));
+    }
+
+    private static ResultRow parseRow(String row) {
+        List<String> fields = Splitter.on(' ').splitToList(row);
+        boolean isTreated = !fields.get(2).equals("control");
+        return LENIENT_MAPPER.convertValue(Map.of("participant", Map.of("deviceId", fields.get(0), "homeId", fields.get(1), "treated", isTreated),
+                "shedWh", isTreated ? fields.get(2) : "0", "flags", List.of()), ResultRow.class);
+    }
+}

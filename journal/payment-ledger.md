@@ -1,0 +1,28 @@
+# The payment ledger
+
+## Problem
+
+Results ended in Wh per device. A quarter to a third of the homes have a negative figure, and a floor per home would have paid 2,967 kWh against 2,067 verified.
+Statements were directories that the operator had to keep and chain.
+
+## Invariant
+
+For each event or season, home, program and account, the sum of the approved lines equals what the newest approved run that covers it computed as owed.
+
+A run holds differences, so this needs only that no approval falls between a run's start and its own. A new run therefore supersedes an unapproved one.
+A node claims a run with the next attempt number, and a page counts only if its item has the same attempt. `model/ledger.pml` finds a wrong sum without any one of these three rules.
+
+## Options
+
+| Choice | Rejected | Why |
+|---|---|---|
+| One ledger | One per program | A premises figure includes a battery that another program pays for. One computation per event sees both |
+| Pages by hash bucket, run and item | A record per line | 45M writes on the apply thread for 3M homes and 15 events, against 123,000 |
+| | Pages sorted by home within an item | A home's page needs a seek per item, and there are 25,000 feeder events a year. A bucket is one range |
+| Largest remainders | Rounding of cumulative sums, which streams | One restated home would move a cent in a large part of the others |
+| The leader computes, and logs the amounts | Each replica computes | The rows are in the regions, and a change of policy would need a version gate |
+| The program is a column of the signed row | The center's directory | It has only the present program, so a switch would reprice old events at their next restatement. Rows of earlier releases still use it |
+| Named seasons | The program's `season_start` | It is one mutable value, and correcting it would pay a second season |
+| A rate starts now by default | Since the first event | A utility that has paid earlier events from statements would pay them again |
+
+A first draft derived season credits only from the events before `--to`, so a run with an earlier `--to` would have taken back later events' credits.
