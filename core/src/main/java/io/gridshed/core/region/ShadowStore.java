@@ -1,5 +1,14 @@
 package io.gridshed.core.region;
 
+import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
+import com.google.common.collect.Maps;
+import org.roaringbitmap.RoaringBitmapWriter;
+import org.roaringbitmap.BatchIterator;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Objects;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.gridshed.core.format.Bitmaps;
@@ -22,17 +31,13 @@ import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * One reference per device to an immutable {@link Shadow}, which all devices changed by the same decision share.
+ * Maps each device to an immutable {@link Shadow}, which all devices changed by the same decision share.
  *
- * <p>The apply thread writes; any thread reads without locks. One reference store changes a device's whole state.
+ * <p>The apply thread writes; any thread reads without locks. One store changes a device's whole state.
  */
 final class ShadowStore {
-    private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(Shadow[].class);
-
-    private volatile Shadow[] shadows = new Shadow[0];
-
-    /** Each device's release before its last curtailment. No entry depends on it, and a snapshot lacks it. */
-    private volatile @Nullable Shadow[] precedingReleases = new Shadow[0];
+    /** Replaced whole whenever a page is added. */
+private volatile AtomicReferenceArray<ShadowPage> pages = new AtomicReferenceArray<>(0);
 
     private RoaringBitmap changedDevices = new RoaringBitmap();
     private List<IssuedState> issuedStates = new ArrayList<>();
@@ -41,7 +46,7 @@ final class ShadowStore {
     record IssuedState(Shadow shadow, RoaringBitmap devices) {}
 
     Shadow getShadow(int deviceIndex) {
-        return (Shadow) ELEMENT.getAcquire(shadows, deviceIndex);
+        return pages.getAcquire(deviceIndex >>> ShadowPage.SHIFT).getShadow(deviceIndex);
     }
 
     /**
@@ -49,40 +54,17 @@ final class ShadowStore {
      * that is a ramp and the device has missed the release of an earlier curtailment, to which it could apply the ramp.
      */
     Shadow getNextShadow(int deviceIndex, long appliedIndex) {
-        Shadow shadow = getShadow(deviceIndex);
-        if (shadow.getKind() != ShadowKind.SHADOW_KIND_RAMP || appliedIndex <= 0) {
-            return shadow;
-        }
-        Shadow release = (Shadow) ELEMENT.getAcquire(precedingReleases, deviceIndex);
-        return release != null && release.getEpoch() == shadow.getEpoch() && appliedIndex < release.getIndex()
-                ? release
-                : shadow;
+        return pages.getAcquire(deviceIndex >>> ShadowPage.SHIFT).getNextShadow(deviceIndex, appliedIndex);
     }
 
     /** Sets a device's shadow without reporting it. Other classes call it only for a device's first state, which is a release. */
     void setShadow(int deviceIndex, Shadow shadow) {
-        if (deviceIndex >= shadows.length) {
-            precedingReleases = Arrays.copyOf(precedingReleases, deviceIndex + deviceIndex / 4 + 1024);
-            shadows = Arrays.copyOf(shadows, precedingReleases.length);
-        }
-        Shadow previous = shadows[deviceIndex];
-        // A second write by one entry would give two different states the same sequence number.
-        checkState(
-                previous == null || previous.getIndex() < shadow.getIndex(),
-                "deviceIndex=%s already has a state with an index of at least index=%s",
-                deviceIndex,
-                shadow.getIndex());
-        if (previous != null
-                && previous.getKind() != ShadowKind.SHADOW_KIND_CURTAILMENT
-                && shadow.getKind() == ShadowKind.SHADOW_KIND_CURTAILMENT) {
-            ELEMENT.setRelease(precedingReleases, deviceIndex, previous);
-        }
-        ELEMENT.setRelease(shadows, deviceIndex, shadow);
+        var _ = getWritablePage(deviceIndex).replaceShadows(new int[] {deviceIndex}, 0, 1, _ -> shadow);
     }
 
     /** Gives {@code devices} one new command. */
     void commandDevices(RoaringBitmap devices, Shadow shadow) {
-        devices.forEach((int deviceIndex) -> setShadow(deviceIndex, shadow));
+        replaceShadows(devices, _ -> shadow);
         changedDevices.or(devices);
         if (!devices.isEmpty()) {
             issuedStates.add(new IssuedState(shadow, devices.clone()));
@@ -97,17 +79,12 @@ final class ShadowStore {
 
     /** Replaces shadows without reporting a change. {@code deriveShadow} is called once per distinct shadow. */
     void renewShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
-        var replacements = new IdentityHashMap<Shadow, IssuedState>();
-        Function<Shadow, IssuedState> issueState = shadow -> {
-            issuedStates.add(new IssuedState(deriveShadow.apply(shadow), new RoaringBitmap()));
-            return issuedStates.getLast();
-        };
-        for (IntIterator iterator = devices.getIntIterator(); iterator.hasNext(); ) {
-            int deviceIndex = iterator.next();
-            IssuedState state = replacements.computeIfAbsent(getShadow(deviceIndex), issueState);
-            setShadow(deviceIndex, state.shadow);
-            state.devices.add(deviceIndex);
-        }
+        var replacements = new IdentityHashMap<Shadow, Shadow>();
+groupByShadow(devices, this::getShadow).forEach((shadow, members) -> {
+issuedStates.add(new IssuedState(deriveShadow.apply(shadow), members));
+replacements.put(shadow, issuedStates.getLast().shadow());
+});
+replaceShadows(devices, shadow -> Objects.requireNonNull(replacements.get(shadow)));
     }
 
     /** Returns the commands and renewals since the last call. */
@@ -124,28 +101,42 @@ final class ShadowStore {
         return drained;
     }
 
-    /** Copies the references now, and groups them when the stream is consumed. */
+    /** Copies the pages now, and groups them when the stream is consumed. */
     Stream<SnapshotPart> captureParts(int deviceCount) {
-        return Stream.<Shadow[]>of(Arrays.copyOf(shadows, deviceCount)).flatMap(ShadowStore::streamGroups);
+        List<ShadowPage> copies = IntStream.range(0, pages.length()).mapToObj(pageIndex -> pages.get(pageIndex).compactPage()).toList();
+return Stream.of(RoaringBitmap.bitmapOfRange(0, deviceCount))
+.flatMap(devices -> groupByShadow(devices, deviceIndex -> copies.get(deviceIndex >>> ShadowPage.SHIFT).getShadow(deviceIndex)).entrySet().stream())
+.map(group -> SnapshotPart.newBuilder().setShadowGroup(ShadowGroup.newBuilder().setShadow(group.getKey()).setDevices(Bitmaps.encodeBitmap(group.getValue()))).build());
     }
 
     void restoreGroup(ShadowGroup group) {
-        Bitmaps.decodeBitmap(group.getDevices())
-                .forEach((int deviceIndex) -> setShadow(deviceIndex, group.getShadow()));
-    }
+        replaceShadows(Bitmaps.decodeBitmap(group.getDevices()), _ -> group.getShadow());
+}
 
-    private static Stream<SnapshotPart> streamGroups(Shadow[] capturedShadows) {
-        var groups = new IdentityHashMap<Shadow, RoaringBitmap>();
-        for (int deviceIndex = 0; deviceIndex < capturedShadows.length; deviceIndex++) {
-            groups.computeIfAbsent(capturedShadows[deviceIndex], _ -> new RoaringBitmap())
-                    .add(deviceIndex);
-        }
-        return groups.entrySet().stream()
-                .sorted(Comparator.comparingInt(group -> group.getValue().first()))
-                .map(group -> SnapshotPart.newBuilder()
-                        .setShadowGroup(ShadowGroup.newBuilder()
-                                .setShadow(group.getKey())
-                                .setDevices(Bitmaps.encodeBitmap(group.getValue())))
-                        .build());
-    }
+private void replaceShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
+var batch = new int[Math.min(ShadowPage.SIZE, devices.getCardinality())];
+for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
+int count = iterator.nextBatch(batch);
+for (int position = 0; position < count; ) {
+position = getWritablePage(batch[position]).replaceShadows(batch, position, count, deriveShadow);
+}
+}
+}
+
+private ShadowPage getWritablePage(int deviceIndex) {
+int pageIndex = deviceIndex >>> ShadowPage.SHIFT;
+if (pageIndex >= pages.length()) {
+pages = new AtomicReferenceArray<>(IntStream.rangeClosed(0, pageIndex).mapToObj(index -> index < pages.length() ? pages.get(index) : new ShadowPage()).toArray(ShadowPage[]::new));
+} else if (pages.get(pageIndex).isFull()) {
+pages.setRelease(pageIndex, pages.get(pageIndex).compactPage());
+}
+return pages.get(pageIndex);
+}
+
+/** Groups by the identity of the shadows, in the order of each group's first device. */
+private static Map<Shadow, RoaringBitmap> groupByShadow(RoaringBitmap devices, IntFunction<Shadow> getShadow) {
+Map<Shadow, RoaringBitmapWriter<RoaringBitmap>> writers = new Reference2ObjectLinkedOpenHashMap<>();
+devices.forEach((int deviceIndex) -> writers.computeIfAbsent(getShadow.apply(deviceIndex), _ -> RoaringBitmapWriter.writer().runCompress(false).get()).add(deviceIndex));
+return Maps.transformValues(writers, RoaringBitmapWriter::get);
+}
 }
