@@ -8,6 +8,7 @@ import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.gateway.link.ConnectorHub;
 import io.gridshed.region.control.CapacityQuoter;
 import io.gridshed.region.control.RegionControl;
+import io.gridshed.region.dispatch.NonVoterDispatch;
 import io.gridshed.region.dispatch.RoundScheduler;
 import io.gridshed.region.readings.ReadingsStorage;
 import io.gridshed.replication.ReplicatedLog;
@@ -23,6 +24,11 @@ public interface RegionAdapters {
     /** Starts proposing rounds, and returns what answers the center's quotes. */
     default CapacityQuoter startRounds(
             NodeContext context, RegionControl control, RegionObservations observations, Closer closer) {
+        if (!context.node().isVoter()) {
+            var dispatch = new NonVoterDispatch(context, control);
+            closer.register(dispatch::close);
+            return dispatch;
+        }
         RoundScheduler scheduler = RoundScheduler.startScheduler(context, control, observations);
         closer.register(scheduler::close);
         return scheduler;

@@ -49,6 +49,7 @@ public final class NodeRanks {
     private final DeviceRegistry registry;
     private final IntColumn cachedRanks = new IntColumn();
     private final LinkedHashMap<Integer, CachedPartition> partitionsByNodeMask = new LinkedHashMap<>();
+    private volatile CachedPartition replicaDevices = new CachedPartition(0, new RoaringBitmap());
 
     /** Creates the ranks of a cell without zones. */
     public NodeRanks(NodeList nodeList, NodeAddress localNode, DeviceRegistry registry) {
@@ -191,8 +192,12 @@ public final class NodeRanks {
             cached = partitionsByNodeMask.get(nodeMask);
         }
         if (cached == null || cached.deviceCount() < deviceCount) {
+            RoaringBitmap unranked =
+                    RoaringBitmap.bitmapOfRange(cached == null ? 0 : cached.deviceCount(), deviceCount);
             RoaringBitmap devices = Bitmaps.filterBitmap(
-                    RoaringBitmap.bitmapOfRange(cached == null ? 0 : cached.deviceCount(), deviceCount),
+                    isBestNodeAlwaysReplica(nodeMask)
+                            ? RoaringBitmap.and(unranked, findReplicaDevices(deviceCount))
+                            : unranked,
                     deviceIndex -> findBestNode(deviceIndex, nodeMask) == localNodeIndex);
             if (cached != null) {
                 devices.or(cached.devices());
@@ -204,6 +209,26 @@ public final class NodeRanks {
             if (partitionsByNodeMask.size() > CACHED_PARTITION_COUNT) {
                 partitionsByNodeMask.pollFirstEntry();
             }
+        }
+        return cached.devices();
+    }
+
+    /** Returns whether {@code nodeMask} lacks at most one node, or exactly one zone. */
+    private boolean isBestNodeAlwaysReplica(int nodeMask) {
+        int missingMask = getAllNodesMask() & ~nodeMask;
+        return Integer.bitCount(missingMask) < REPLICA_COUNT
+                || missingMask == zoneMasks[Integer.numberOfTrailingZeros(missingMask)];
+    }
+
+    /** Returns the devices of which this node is a replica, at least those below {@code deviceCount}. */
+    private RoaringBitmap findReplicaDevices(int deviceCount) {
+        CachedPartition cached = replicaDevices;
+        if (cached.deviceCount() < deviceCount) {
+            RoaringBitmap devices = Bitmaps.filterBitmap(
+                    RoaringBitmap.bitmapOfRange(cached.deviceCount(), deviceCount), this::isLocalReplica);
+            devices.or(cached.devices());
+            cached = new CachedPartition(deviceCount, devices);
+            replicaDevices = cached;
         }
         return cached.devices();
     }

@@ -25,6 +25,7 @@ final class PeriodEditor {
     private final RoaringBitmap changedDevices = new RoaringBitmap();
     private final List<PeriodCohort> emptyCohorts = new ArrayList<>();
     private RoaringBitmap devices;
+    private boolean hasNewStarts;
 
     PeriodEditor(EventPeriods original, long logIndex, long timeMillis) {
         this.original = original;
@@ -46,6 +47,7 @@ final class PeriodEditor {
     }
 
     void openPeriod(Shadow curtailment, RoaringBitmap commanded, long occurrenceLogIndex) {
+        hasNewStarts = true;
         current.add(new PeriodCohort(
                 CurtailmentPeriod.newBuilder()
                         .setEventId(curtailment.getEventId())
@@ -76,6 +78,7 @@ final class PeriodEditor {
     }
 
     private void openRamp(Shadow ramp, RoaringBitmap commanded, long minStartByMillis) {
+        hasNewStarts = true;
         addCohorts(
                 current,
                 removeDevices(new ArrayList<>(superseded), commanded, _ -> true),
@@ -123,6 +126,7 @@ final class PeriodEditor {
 
     /** After a reset of region time to the entry's: moves what lies after that time back to it. */
     void clampPeriods() {
+        hasNewStarts = true;
         superseded.replaceAll(cohort -> clampCohort(cohort, cohort.period().getMaxEndMillis()));
         closed.replaceAll(cohort -> clampCohort(cohort, timeMillis));
     }
@@ -144,9 +148,13 @@ final class PeriodEditor {
                 original.offsets());
     }
 
-    /** This and the next two describe what {@link #buildPeriods} has changed. */
+    /** This and the next three describe what {@link #buildPeriods} has changed. */
     RoaringBitmap getChangedDevices() {
         return changedDevices;
+    }
+
+    boolean keepsStarts() {
+        return !hasNewStarts && emptyCohorts.isEmpty();
     }
 
     List<PeriodCohort> getClosedCohorts() {

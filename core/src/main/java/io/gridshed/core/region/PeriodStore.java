@@ -110,7 +110,7 @@ final class PeriodStore {
                     .forEach((int deviceIndex) ->
                             devices.recordCurtailmentEnd(deviceIndex, cohort.getEndMillis(deviceIndex)));
         }
-        programs.updateSeasonCounts(before, after, editor.getChangedDevices());
+        programs.updateSeasonCounts(before, after, editor.getChangedDevices(), editor.keepsStarts());
         events.updateEvent(eventId, tracked -> tracked.withPeriods(after));
         if (!editor.getEmptyCohorts().isEmpty()) {
             // The duration limit of a device without a period counts from its next selection.

@@ -74,14 +74,21 @@ final class ProgramStore {
         groupBySeasonStart(joined).forEach((startMillis, members) -> counter.recountEvents(members, startMillis));
     }
 
-    /** Updates the counts of {@code changed} after a change of one event's periods. */
-    void updateSeasonCounts(EventPeriods before, EventPeriods after, RoaringBitmap changed) {
+    /**
+     * Updates the counts of {@code changed} after a change of one event's periods.
+     *
+     * @param keepsStarts whether the change added, removed and moved no period's start
+     */
+    void updateSeasonCounts(EventPeriods before, EventPeriods after, RoaringBitmap changed, boolean keepsStarts) {
         long lastStartMillis =
                 programs.keySet().stream().mapToLong(this::getSeasonStartMillis).reduce(0, Math::max);
         // Nearly every event lies within the season of every program, so no device's program needs to be read.
         boolean isInAllSeasons = Iterables.all(
                 Iterables.concat(before.getCohorts(), after.getCohorts()),
                 cohort -> cohort.getStartMillis() >= lastStartMillis);
+        if (isInAllSeasons && keepsStarts) {
+            return;
+        }
         (isInAllSeasons ? Map.of(lastStartMillis, changed) : groupBySeasonStart(changed))
                 .forEach((startMillis, members) -> counter.updateCounts(before, after, members, startMillis));
     }

@@ -34,10 +34,10 @@ final class ShadowPage {
 
     private int codeCount = 1;
 
-/** The successors from {@link #firstNewCode} on were derived by this function. */
-private @Nullable UnaryOperator<Shadow> lastDerivation;
+    /** The successors from {@link #firstNewCode} on were derived by this function. */
+    private @Nullable UnaryOperator<Shadow> lastDerivation;
 
-private int firstNewCode;
+    private int firstNewCode;
 
     ShadowPage() {
         this(new char[SIZE], MIN_FREE_CODE_COUNT);
@@ -62,7 +62,9 @@ private int firstNewCode;
             return shadow;
         }
         Shadow release = precedingReleasesByCode[code];
-        return release != null && release.getEpoch() == shadow.getEpoch() && appliedIndex < release.getIndex() ? release : shadow;
+        return release != null && release.getEpoch() == shadow.getEpoch() && appliedIndex < release.getIndex()
+                ? release
+                : shadow;
     }
 
     /**
@@ -73,7 +75,10 @@ private int firstNewCode;
      */
     int replaceShadows(int[] deviceIndexes, int start, int end, UnaryOperator<Shadow> deriveShadow) {
         int pageIndex = deviceIndexes[start] >>> SHIFT;
-        if (deriveShadow != lastDerivation) { lastDerivation = deriveShadow; firstNewCode = codeCount; }
+        if (deriveShadow != lastDerivation) {
+            lastDerivation = deriveShadow;
+            firstNewCode = codeCount;
+        }
         int position = start;
         for (; position < end && deviceIndexes[position] >>> SHIFT == pageIndex; position++) {
             int offset = deviceIndexes[position] & (SIZE - 1);

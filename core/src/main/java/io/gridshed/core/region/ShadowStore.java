@@ -1,34 +1,23 @@
 package io.gridshed.core.region;
 
-import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
-import com.google.common.collect.Maps;
-import org.roaringbitmap.RoaringBitmapWriter;
-import org.roaringbitmap.BatchIterator;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.Objects;
-import java.util.Map;
-import static com.google.common.base.Preconditions.checkState;
-
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowGroup;
-import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.region.proto.SnapshotPart;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * Maps each device to an immutable {@link Shadow}, which all devices changed by the same decision share.
@@ -37,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class ShadowStore {
     /** Replaced whole whenever a page is added. */
-private volatile AtomicReferenceArray<ShadowPage> pages = new AtomicReferenceArray<>(0);
+    private volatile AtomicReferenceArray<ShadowPage> pages = new AtomicReferenceArray<>(0);
 
     private RoaringBitmap changedDevices = new RoaringBitmap();
     private List<IssuedState> issuedStates = new ArrayList<>();
@@ -80,11 +69,11 @@ private volatile AtomicReferenceArray<ShadowPage> pages = new AtomicReferenceArr
     /** Replaces shadows without reporting a change. {@code deriveShadow} is called once per distinct shadow. */
     void renewShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
         var replacements = new IdentityHashMap<Shadow, Shadow>();
-groupByShadow(devices, this::getShadow).forEach((shadow, members) -> {
-issuedStates.add(new IssuedState(deriveShadow.apply(shadow), members));
-replacements.put(shadow, issuedStates.getLast().shadow());
-});
-replaceShadows(devices, shadow -> Objects.requireNonNull(replacements.get(shadow)));
+        groupByShadow(devices, this::getShadow).forEach(group -> {
+            issuedStates.add(new IssuedState(deriveShadow.apply(group.shadow()), group.devices()));
+            replacements.put(group.shadow(), issuedStates.getLast().shadow());
+        });
+        replaceShadows(devices, shadow -> Objects.requireNonNull(replacements.get(shadow)));
     }
 
     /** Returns the commands and renewals since the last call. */
@@ -103,40 +92,59 @@ replaceShadows(devices, shadow -> Objects.requireNonNull(replacements.get(shadow
 
     /** Copies the pages now, and groups them when the stream is consumed. */
     Stream<SnapshotPart> captureParts(int deviceCount) {
-        List<ShadowPage> copies = IntStream.range(0, pages.length()).mapToObj(pageIndex -> pages.get(pageIndex).compactPage()).toList();
-return Stream.of(RoaringBitmap.bitmapOfRange(0, deviceCount))
-.flatMap(devices -> groupByShadow(devices, deviceIndex -> copies.get(deviceIndex >>> ShadowPage.SHIFT).getShadow(deviceIndex)).entrySet().stream())
-.map(group -> SnapshotPart.newBuilder().setShadowGroup(ShadowGroup.newBuilder().setShadow(group.getKey()).setDevices(Bitmaps.encodeBitmap(group.getValue()))).build());
+        List<ShadowPage> copies = IntStream.range(0, pages.length())
+                .mapToObj(pageIndex -> pages.get(pageIndex).compactPage())
+                .toList();
+        return Stream.of(RoaringBitmap.bitmapOfRange(0, deviceCount))
+                .flatMap(devices ->
+                        groupByShadow(
+                                devices,
+                                deviceIndex -> copies.get(deviceIndex >>> ShadowPage.SHIFT)
+                                        .getShadow(deviceIndex))
+                                .stream())
+                .map(group -> SnapshotPart.newBuilder()
+                        .setShadowGroup(ShadowGroup.newBuilder()
+                                .setShadow(group.shadow())
+                                .setDevices(Bitmaps.encodeBitmap(group.devices())))
+                        .build());
     }
 
     void restoreGroup(ShadowGroup group) {
         replaceShadows(Bitmaps.decodeBitmap(group.getDevices()), _ -> group.getShadow());
-}
+    }
 
-private void replaceShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
-var batch = new int[Math.min(ShadowPage.SIZE, devices.getCardinality())];
-for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
-int count = iterator.nextBatch(batch);
-for (int position = 0; position < count; ) {
-position = getWritablePage(batch[position]).replaceShadows(batch, position, count, deriveShadow);
-}
-}
-}
+    private void replaceShadows(RoaringBitmap devices, UnaryOperator<Shadow> deriveShadow) {
+        var batch = new int[Math.min(ShadowPage.SIZE, devices.getCardinality())];
+        for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
+            int count = iterator.nextBatch(batch);
+            for (int position = 0; position < count; ) {
+                position = getWritablePage(batch[position]).replaceShadows(batch, position, count, deriveShadow);
+            }
+        }
+    }
 
-private ShadowPage getWritablePage(int deviceIndex) {
-int pageIndex = deviceIndex >>> ShadowPage.SHIFT;
-if (pageIndex >= pages.length()) {
-pages = new AtomicReferenceArray<>(IntStream.rangeClosed(0, pageIndex).mapToObj(index -> index < pages.length() ? pages.get(index) : new ShadowPage()).toArray(ShadowPage[]::new));
-} else if (pages.get(pageIndex).isFull()) {
-pages.setRelease(pageIndex, pages.get(pageIndex).compactPage());
-}
-return pages.get(pageIndex);
-}
+    private ShadowPage getWritablePage(int deviceIndex) {
+        int pageIndex = deviceIndex >>> ShadowPage.SHIFT;
+        if (pageIndex >= pages.length()) {
+            pages = new AtomicReferenceArray<>(IntStream.rangeClosed(0, pageIndex)
+                    .mapToObj(index -> index < pages.length() ? pages.get(index) : new ShadowPage())
+                    .toArray(ShadowPage[]::new));
+        } else if (pages.get(pageIndex).isFull()) {
+            pages.setRelease(pageIndex, pages.get(pageIndex).compactPage());
+        }
+        return pages.get(pageIndex);
+    }
 
-/** Groups by the identity of the shadows, in the order of each group's first device. */
-private static Map<Shadow, RoaringBitmap> groupByShadow(RoaringBitmap devices, IntFunction<Shadow> getShadow) {
-Map<Shadow, RoaringBitmapWriter<RoaringBitmap>> writers = new Reference2ObjectLinkedOpenHashMap<>();
-devices.forEach((int deviceIndex) -> writers.computeIfAbsent(getShadow.apply(deviceIndex), _ -> RoaringBitmapWriter.writer().runCompress(false).get()).add(deviceIndex));
-return Maps.transformValues(writers, RoaringBitmapWriter::get);
-}
+    /** Groups by the identity of the shadows, in the order of each group's first device. */
+    private static List<IssuedState> groupByShadow(RoaringBitmap devices, IntFunction<Shadow> getShadow) {
+        Map<Shadow, RoaringBitmapWriter<RoaringBitmap>> writers = new IdentityHashMap<>();
+        devices.forEach((int deviceIndex) -> writers.computeIfAbsent(
+                        getShadow.apply(deviceIndex),
+                        _ -> RoaringBitmapWriter.writer().runCompress(false).get())
+                .add(deviceIndex));
+        return writers.entrySet().stream()
+                .map(entry -> new IssuedState(entry.getKey(), entry.getValue().get()))
+                .sorted(Comparator.comparingInt(group -> group.devices().first()))
+                .toList();
+    }
 }

@@ -67,6 +67,7 @@ public final class GatewayShard implements Worker {
     private final DeferredRequests deferredRequests;
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
     private final IntConsumer changeHandler = this::handleShadowChange;
+    private RoaringBitmap appliedChanges = new RoaringBitmap();
     private boolean isSaturated;
     private long nowMillis;
 
@@ -280,12 +281,15 @@ public final class GatewayShard implements Worker {
     private void applyShadowChanges() {
         RoaringBitmap deviceIndexes = changedDevices.getAndSet(null);
         if (deviceIndexes != null) {
-            deviceIndexes.forEach(changeHandler);
+            // In a large cell, an event changes many more devices than one shard serves.
+            appliedChanges = deviceIndexes;
+            RoaringBitmap served = slots.getDevices();
+            (deviceIndexes.cardinalityExceeds(served.getCardinality()) ? served : deviceIndexes).forEach(changeHandler);
         }
     }
 
     private void handleShadowChange(int deviceIndex) {
-        int slot = slots.findSlot(deviceIndex);
+        int slot = appliedChanges.contains(deviceIndex) ? slots.findSlot(deviceIndex) : DenseSlots.NOT_FOUND;
         if (slot != DenseSlots.NOT_FOUND) {
             pushes.handleCommandChange(slot);
         }

@@ -40,6 +40,10 @@ public final class ShardLayout {
         return slotsByShard[getShardIndex(deviceIndex)].findSlot(toKey(deviceIndex));
     }
 
+    int getSlotCount(int shardIndex) {
+        return slotsByShard[shardIndex].getSlotCount();
+    }
+
     public int getDeviceIndex(int shardIndex, int slot) {
         return toDeviceIndex(shardIndex, slotsByShard[shardIndex].getKey(slot));
     }

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * Plans and commits each running event's rounds while this node leads, and answers quotes whether it leads or not.
  *
  * <p>Safety does not depend on this class: the state machine rejects a round that was planned from an old state. Every
- * node keeps a recent survey and a compiled planner, so that a new leader's first round is as fast as any other.
+ * voter keeps a recent survey and a compiled planner, so that a new leader's first round is as fast as any other.
  */
 public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RoundScheduler.class);
@@ -50,7 +50,7 @@ public final class RoundScheduler implements CapacityQuoter, AutoCloseable {
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(1);
 
     /** This many synthetic devices make the JIT compiler optimize the loops over devices. */
-    private static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
+    static final int MAX_WARM_UP_DEVICE_COUNT = 40_000;
 
     private final ControlPlane control;
     private final RegionObservations observations;

@@ -1,5 +1,6 @@
 package io.gridshed.region.observation;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.gridshed.core.dispatch.DispatchSettings;
@@ -23,7 +24,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +44,13 @@ import org.roaringbitmap.RoaringBitmap;
  * the next attempt, in which other nodes answer for its devices.
  */
 public final class CellQueryExecutor implements QueryExecutor {
-    /** After this long, a second attempt runs without the slow nodes, if every device keeps a replica in it. */
+    /**
+     * A second attempt runs without the slow nodes, if every device keeps a replica in it, once they have taken this much longer than
+     * {@link #HEDGE_RATIO} times the others. It changes every partition, so it costs each node more than the first.
+     */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(40);
+
+    private static final int HEDGE_RATIO = 2;
 
     /** After this long, the slow nodes are left out even if that leaves devices uncovered. */
     private static final Duration ANSWER_TIMEOUT = Duration.ofMillis(1500);
@@ -179,6 +185,7 @@ public final class CellQueryExecutor implements QueryExecutor {
                 throws InterruptedException {
             long startNanos = context.timeSource().getMonotonicNanos();
             List<Attempt> attempts = new ArrayList<>(List.of(attempt));
+            Duration hedgeDelay = ANSWER_TIMEOUT;
             while (true) {
                 Optional<Attempt> complete =
                         attempts.stream().filter(Attempt::isComplete).findFirst();
@@ -188,17 +195,23 @@ public final class CellQueryExecutor implements QueryExecutor {
                         || attempts.stream().allMatch(Attempt::hasFailed)) {
                     return complete;
                 }
-                boolean isHedgeDue = elapsed.compareTo(HEDGE_DELAY) >= 0;
                 // Each late answer leaves fewer nodes missing, and so can make a hedge possible.
-                if (isHedgeDue && attempts.size() == 1) {
+                if (attempts.size() == 1
+                        && hasAllReplicas(query, ranks.getAllNodesMask() & ~attempt.findMissingNodes())) {
                     int hedgeMask = peers.findSynchronizedNodes(excludedMask | attempt.findMissingNodes());
-                    if (hasAllReplicas(query, hedgeMask)) {
+                    hedgeDelay = hasAllReplicas(query, hedgeMask)
+                            ? Comparators.min(
+                                    hedgeDelay,
+                                    elapsed.multipliedBy(HEDGE_RATIO).plus(HEDGE_DELAY))
+                            : ANSWER_TIMEOUT;
+                    if (elapsed.compareTo(hedgeDelay) >= 0) {
                         repeatedAttemptCounter.increment();
                         attempts.add(new Attempt(query, hedgeMask, progress));
                         continue;
                     }
                 }
-                progress.awaitNotification((isHedgeDue ? ANSWER_TIMEOUT : HEDGE_DELAY).minus(elapsed));
+                progress.awaitNotification(
+                        (elapsed.compareTo(hedgeDelay) < 0 ? hedgeDelay : ANSWER_TIMEOUT).minus(elapsed));
             }
         }
 
@@ -206,16 +219,20 @@ public final class CellQueryExecutor implements QueryExecutor {
         private Map<Integer, ObservationQuery> divideQuery(ObservationQuery query, int nodeMask) {
             Map<Integer, ObservationQuery> queries = new TreeMap<>();
             if (query.hasDevices()) {
-                Map<Integer, RoaringBitmap> devices = new HashMap<>();
+                var devicesByNode = new RoaringBitmap[ranks.getNodeCount()];
+                Arrays.setAll(devicesByNode, _ -> new RoaringBitmap());
                 Bitmaps.decodeBitmap(query.getDevices())
-                        .forEach((int deviceIndex) -> devices.computeIfAbsent(
-                                        ranks.findBestNode(deviceIndex, nodeMask), _ -> new RoaringBitmap())
-                                .add(deviceIndex));
-                devices.forEach((nodeIndex, bitmap) -> queries.put(
-                        nodeIndex,
-                        query.toBuilder()
-                                .setDevices(Bitmaps.encodeBitmap(bitmap))
-                                .build()));
+                        .forEach((int deviceIndex) ->
+                                devicesByNode[ranks.findBestNode(deviceIndex, nodeMask)].add(deviceIndex));
+                for (int nodeIndex = 0; nodeIndex < devicesByNode.length; nodeIndex++) {
+                    if (!devicesByNode[nodeIndex].isEmpty()) {
+                        queries.put(
+                                nodeIndex,
+                                query.toBuilder()
+                                        .setDevices(Bitmaps.encodeBitmap(devicesByNode[nodeIndex]))
+                                        .build());
+                    }
+                }
             } else {
                 for (int nodeIndex : NodeRanks.listNodeIndexes(nodeMask)) {
                     queries.put(nodeIndex, query);
