@@ -4,10 +4,9 @@ A seed replays only at its commit.
 
 ## Open
 
-These are not traced. In 4010020 at be37712c, an offline device reboots and begins another event after 21 s of its 27 s of rest. In 4010109, the center shows a cancelled event with a late hard end.
-So it does in 4010064, and in 5310236 and 5320258 at e3e8a085. In 4010105 a device curtails outside its periods, and in 5310163 at e3e8a085 a charger gets no cancel.
-
 In 5470131 at bc4d1aba, a connector sends a charger its earlier lease 1.8 s after an amend to an earlier end was acknowledged, and the release 0.9 s later. The checker reports P5.
+The process had been paused, and wrote the lease within the 8 s that [the link allows](../../docs/connectors.md#the-link). The checker of P4 grants a charger those 8 s, and that of P5 does not.
+Only an acknowledgement that waits 8 s for every amend would prevent it. Neither the product nor the checker has changed.
 
 ## Seed 5460338 at 3b7c496a
 
@@ -37,6 +36,10 @@ The restore from the archive had already removed the cause: the release is archi
 |---|---|---|
 | 79 | f0583ef9 | A cell that was rebuilt without its archive reused a result version that the center had not collected (P8). Deleting the merge had removed the jump of version numbers, which an empty cell still needs |
 | 5320076 and others | e3e8a085 | The simulated log reported no members, so each node took itself for a sole voter, and one wrong wall clock set region time |
+| 5310236, 5320258; 4010109, 4010064 | e3e8a085; be37712c | One region had finished the event before its scheduled end, so the cancel skipped it, and the center showed that region's scheduled hard end. The center now logs the region time of a finish. All four pass at their commits with that change alone. We first attributed the last two to a refused amend, but reporting that amend's hard end in the region did not make them pass |
+| 4010020 | be37712c | After a reboot, an offline device started a displacing curtailment before its rest was over. 49a8b3c7 had fixed the agent |
+| 4010105 | be37712c | Region time was 1.5 s ahead, as in 5320076. This seed and the last pass with 27c96d13 and 49a8b3c7 |
+| 5310163 | e3e8a085 | The simulated charger's adapter threw on a push that it could not attribute, and so dropped a command. dbd15f2a had fixed the simulation |
 | 2000291 | 671a7102 | The P5 checker required an offline device to follow a gap that a later amend added ([details](../event-steps.md#changed-checks)) |
 | 3050172 | e04c1c53 | The same |
 | 3040032 | e04c1c53 | A displacement carried a `not_before` that had just elapsed. The device interrupted its curtailment for 417 ms, until the lower bound of its clock reached that time |

@@ -1,14 +1,14 @@
 package io.gridshed.center;
 
-import io.gridshed.center.payments.PaymentRoutes;
-import io.gridshed.center.payments.PaymentService;
-import io.gridshed.center.payments.PaymentWorker;
-import io.gridshed.center.payments.PublishedResults;
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.openadr.OpenAdr;
+import io.gridshed.center.payments.PaymentRoutes;
+import io.gridshed.center.payments.PaymentService;
+import io.gridshed.center.payments.PaymentWorker;
+import io.gridshed.center.payments.PublishedResults;
 import io.gridshed.center.readings.CenterReadings;
 import io.gridshed.center.reconciliation.CenterClock;
 import io.gridshed.center.reconciliation.Reconciler;
@@ -100,7 +100,10 @@ public final class CenterNode {
         routes.addAll(results.getRoutes());
         TaskRunner backgroundTasks = context.createTaskRunner();
         closer.register(backgroundTasks::close);
-        backgroundTasks.repeatTask("payment-runs", PaymentWorker.POLL_INTERVAL, new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
+        backgroundTasks.repeatTask(
+                "payment-runs",
+                PaymentWorker.POLL_INTERVAL,
+                new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
         routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
         ObjectStore archiveStore = context.runtime().openArchiveStore(context);
         closer.register(archiveStore::close);

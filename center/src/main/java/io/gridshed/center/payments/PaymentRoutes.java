@@ -13,36 +13,73 @@ import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
 import java.util.List;
+
 /** The routes of rates, payment runs and earnings. */
 public final class PaymentRoutes {
     private PaymentRoutes() {}
 
     public static List<Route> createRoutes(PaymentService payments) {
         return List.of(
-                Route.defineRoute("POST", ProgramRate.PATH, Permission.ADMINISTER, "Set a program's rate from a date on")
+                Route.defineRoute(
+                                "POST", ProgramRate.PATH, Permission.ADMINISTER, "Set a program's rate from a date on")
                         .acceptJson(ProgramRate.class)
-                        .respondWithJson(OperationResponse.class, request -> payments.putRate(Caller.fromRequest(request), request.readJson(ProgramRate.class))),
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> payments.putRate(
+                                        Caller.fromRequest(request), request.readJson(ProgramRate.class))),
                 Route.defineRoute("GET", ProgramRate.PATH, Permission.READ_EVENTS, "List the rates of all programs")
                         .respondWithPage(ProgramRate.class, request -> payments.listRates(request.getPageRequest())),
-                Route.defineRoute("POST", PaymentRun.LIST_PATH, Permission.RUN_PAYMENTS, "Start a payment run, which supersedes an unapproved one")
+                Route.defineRoute(
+                                "POST",
+                                PaymentRun.LIST_PATH,
+                                Permission.RUN_PAYMENTS,
+                                "Start a payment run, which supersedes an unapproved one")
                         .acceptJson(PaymentRunRequest.class)
-                        .respondWithJson(PaymentRun.class, request -> payments.startRun(Caller.fromRequest(request), request.readJson(PaymentRunRequest.class))),
-                Route.defineRoute("GET", PaymentRun.LIST_PATH, Permission.RUN_PAYMENTS, "List payment runs, newest first")
+                        .respondWithJson(
+                                PaymentRun.class,
+                                request -> payments.startRun(
+                                        Caller.fromRequest(request), request.readJson(PaymentRunRequest.class))),
+                Route.defineRoute(
+                                "GET", PaymentRun.LIST_PATH, Permission.RUN_PAYMENTS, "List payment runs, newest first")
                         .respondWithPage(PaymentRun.class, request -> payments.listRuns(request.getPageRequest())),
                 Route.defineRoute("GET", PaymentRun.PATH, Permission.RUN_PAYMENTS, "Read a payment run")
                         .respondWithJson(PaymentRun.class, request -> payments.getRun(getRunNumber(request))),
-                Route.defineRoute("GET", PaymentRun.ITEMS_PATH, Permission.RUN_PAYMENTS, "List a run's totals by event and season")
-                        .respondWithPage(PaymentItem.class, request -> payments.listItems(getRunNumber(request), request.getPageRequest())),
-                Route.defineRoute("POST", PaymentRun.APPROVAL_PATH, Permission.APPROVE_PAYMENTS, "Approve a payment run")
-                        .respondWithJson(PaymentRun.class, request -> payments.approveRun(Caller.fromRequest(request), getRunNumber(request))),
-                Route.defineRoute("GET", PaymentRun.BILLING_PATH, Permission.RUN_PAYMENTS, "Export an approved run's amounts for billing")
-                        .respondWithStream(MediaTypes.CSV, (request, output) -> payments.exportBilling(getRunNumber(request), output)),
+                Route.defineRoute(
+                                "GET",
+                                PaymentRun.ITEMS_PATH,
+                                Permission.RUN_PAYMENTS,
+                                "List a run's totals by event and season")
+                        .respondWithPage(
+                                PaymentItem.class,
+                                request -> payments.listItems(getRunNumber(request), request.getPageRequest())),
+                Route.defineRoute(
+                                "POST", PaymentRun.APPROVAL_PATH, Permission.APPROVE_PAYMENTS, "Approve a payment run")
+                        .respondWithJson(
+                                PaymentRun.class,
+                                request -> payments.approveRun(Caller.fromRequest(request), getRunNumber(request))),
+                Route.defineRoute(
+                                "GET",
+                                PaymentRun.BILLING_PATH,
+                                Permission.RUN_PAYMENTS,
+                                "Export an approved run's amounts for billing")
+                        .respondWithStream(
+                                MediaTypes.CSV,
+                                (request, output) -> payments.exportBilling(getRunNumber(request), output)),
                 Route.defineRoute("GET", PaymentRun.LINES_PATH, Permission.RUN_PAYMENTS, "Export a run's ledger lines")
-                        .respondWithStream(MediaTypes.CSV, (request, output) -> payments.exportLines(getRunNumber(request), output)),
-                Route.defineRoute("GET", HomeEarnings.PATH, Permission.READ_EARNINGS, "Read what a home has earned, and why")
+                        .respondWithStream(
+                                MediaTypes.CSV,
+                                (request, output) -> payments.exportLines(getRunNumber(request), output)),
+                Route.defineRoute(
+                                "GET",
+                                HomeEarnings.PATH,
+                                Permission.READ_EARNINGS,
+                                "Read what a home has earned, and why")
                         .addQueryParameter("account_id", "Only the lines of this occupant.")
-                        .respondWithJson(HomeEarnings.class, request -> payments.getEarnings(
-                                Checks.normalizeName(request.getPathParameter("home_id")), request.findQueryParameter("account_id").orElse(null))));
+                        .respondWithJson(
+                                HomeEarnings.class,
+                                request -> payments.getEarnings(
+                                        Checks.normalizeName(request.getPathParameter("home_id")),
+                                        request.findQueryParameter("account_id").orElse(null))));
     }
 
     private static long getRunNumber(Request request) {

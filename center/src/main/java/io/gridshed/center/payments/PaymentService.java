@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Strings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.service.Caller;
@@ -33,7 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
+
 /** Sets rates, starts and approves runs, and reads the ledger. Nothing is reported before it is archived. Thread-safe. */
 public final class PaymentService {
     private static final Duration DEFAULT_RECHECK_PERIOD = Duration.ofDays(366);
@@ -47,13 +49,23 @@ public final class PaymentService {
     }
 
     public OperationResponse putRate(Caller caller, ProgramRate request) {
-        Rate.Builder rate = Rate.newBuilder().setProgram(ProgramService.normalizeName(request.program())).setStartMillis(resolveMillis(request.from()));
-        Optional.ofNullable(request.usdPerKwh()).map(usd -> usd.movePointRight(ProgramRate.MICRO_USD_SCALE).longValueExact()).ifPresent(rate::setMicroUsdPerKwh);
-        Optional.ofNullable(request.usdPerEvent()).map(PaymentService::convertToCents).ifPresent(rate::setEventCents);
-        Optional.ofNullable(request.usdPerSeason()).map(PaymentService::convertToCents).ifPresent(rate::setSeasonCents);
+        Rate.Builder rate = Rate.newBuilder()
+                .setProgram(ProgramService.normalizeName(request.program()))
+                .setStartMillis(resolveMillis(request.from()));
+        Optional.ofNullable(request.usdPerKwh())
+                .map(usd -> usd.movePointRight(ProgramRate.MICRO_USD_SCALE).longValueExact())
+                .ifPresent(rate::setMicroUsdPerKwh);
+        Optional.ofNullable(request.usdPerEvent())
+                .map(PaymentService::convertToCents)
+                .ifPresent(rate::setEventCents);
+        Optional.ofNullable(request.usdPerSeason())
+                .map(PaymentService::convertToCents)
+                .ifPresent(rate::setSeasonCents);
         Optional.ofNullable(request.season()).ifPresent(rate::setSeason);
-        Optional.ofNullable(request.source()).ifPresent(source -> rate.setIsPremisesSource(source == ProgramRate.Source.PREMISES));
-        return runner.acknowledgeWhenArchived(commitRequest(caller, "put_rate", request, PaymentRequest.newBuilder().setPutRate(rate)));
+        Optional.ofNullable(request.source())
+                .ifPresent(source -> rate.setIsPremisesSource(source == ProgramRate.Source.PREMISES));
+        return runner.acknowledgeWhenArchived(commitRequest(
+                caller, "put_rate", request, PaymentRequest.newBuilder().setPutRate(rate)));
     }
 
     public Page<ProgramRate> listRates(PageRequest page) {
@@ -62,23 +74,39 @@ public final class PaymentService {
 
     public PaymentRun startRun(Caller caller, PaymentRunRequest request) {
         long endMillis = resolveMillis(request.to());
-        Instant recheckStart = requireNonNullElse(request.recheckFrom(), Instant.ofEpochMilli(endMillis).minus(DEFAULT_RECHECK_PERIOD));
-        RunPeriod.Builder period = RunPeriod.newBuilder().setEndMillis(endMillis).setRecheckStartMillis(recheckStart.toEpochMilli());
-        return getRun(commitRequest(caller, "start_payment_run", request, PaymentRequest.newBuilder().setStartRun(period)).getPaymentRunNumber());
+        Instant recheckStart = requireNonNullElse(
+                request.recheckFrom(), Instant.ofEpochMilli(endMillis).minus(DEFAULT_RECHECK_PERIOD));
+        RunPeriod.Builder period =
+                RunPeriod.newBuilder().setEndMillis(endMillis).setRecheckStartMillis(recheckStart.toEpochMilli());
+        return getRun(commitRequest(
+                        caller,
+                        "start_payment_run",
+                        request,
+                        PaymentRequest.newBuilder().setStartRun(period))
+                .getPaymentRunNumber());
     }
 
     public PaymentRun approveRun(Caller caller, long runNumber) {
-        return getRun(commitRequest(caller, "approve_payment_run", runNumber, PaymentRequest.newBuilder().setApproveRunNumber(runNumber)).getPaymentRunNumber());
+        return getRun(commitRequest(
+                        caller,
+                        "approve_payment_run",
+                        runNumber,
+                        PaymentRequest.newBuilder().setApproveRunNumber(runNumber))
+                .getPaymentRunNumber());
     }
 
     public PaymentRun getRun(long runNumber) {
-        return readLedger(ledger -> ledger.findRun(runNumber)).map(PaymentViews::describeRun)
+        return readLedger(ledger -> ledger.findRun(runNumber))
+                .map(PaymentViews::describeRun)
                 .orElseThrow(() -> ProblemType.NOT_FOUND.createException("run=" + runNumber + " does not exist"));
     }
 
     public Page<PaymentRun> listRuns(PageRequest page) {
-        return readLedger(ledger -> Page.collectPage(ledger.streamRuns(page.getNumericCursor(Long.MAX_VALUE)), page.limit(),
-                run -> Long.toString(run.getRunNumber()), PaymentViews::describeRun));
+        return readLedger(ledger -> Page.collectPage(
+                ledger.streamRuns(page.getNumericCursor(Long.MAX_VALUE)),
+                page.limit(),
+                run -> Long.toString(run.getRunNumber()),
+                PaymentViews::describeRun));
     }
 
     public Page<PaymentItem> listItems(long runNumber, PageRequest page) {
@@ -91,26 +119,40 @@ public final class PaymentService {
     }
 
     public void exportLines(long runNumber, OutputStream output) throws IOException {
-        openExport(runNumber, EnumSet.of(PaymentRun.State.READY, PaymentRun.State.APPROVED)).writeLines(output);
+        openExport(runNumber, EnumSet.of(PaymentRun.State.READY, PaymentRun.State.APPROVED))
+                .writeLines(output);
     }
 
     /** @param accountId null for the lines of all occupants */
     public HomeEarnings getEarnings(String homeId, @Nullable String accountId) {
         List<HomeEarnings.Earning> allLines = readLedger(ledger -> ledger.listHomeBookings(homeId).stream()
-                .map(booking -> PaymentViews.describeEarning(ledger.getRun(booking.item().getRunNumber()), booking.item(), booking.line()))
+                .map(booking -> PaymentViews.describeEarning(
+                        ledger.getRun(booking.item().getRunNumber()), booking.item(), booking.line()))
                 .toList());
-        if (allLines.isEmpty() && replica.readState(state -> state.getDirectory().findHomeDevices(List.of(homeId))).isEmpty()) {
+        if (allLines.isEmpty()
+                && replica.readState(state -> state.getDirectory().findHomeDevices(List.of(homeId)))
+                        .isEmpty()) {
             throw ProblemType.NOT_FOUND.createException("home_id=" + homeId + " has no device and no payment");
         }
-        List<HomeEarnings.Earning> lines = allLines.stream().filter(line -> accountId == null || accountId.equals(Strings.nullToEmpty(line.accountId()))).toList();
-        return new HomeEarnings(homeId, lines.stream().mapToLong(HomeEarnings.Earning::amountCents).sum(), lines);
+        List<HomeEarnings.Earning> lines = allLines.stream()
+                .filter(line -> accountId == null || accountId.equals(Strings.nullToEmpty(line.accountId())))
+                .toList();
+        return new HomeEarnings(
+                homeId,
+                lines.stream().mapToLong(HomeEarnings.Earning::amountCents).sum(),
+                lines);
     }
 
     private RunExport openExport(long runNumber, Set<PaymentRun.State> allowedStates) {
         PaymentRun.State state = getRun(runNumber).state();
         if (!allowedStates.contains(state)) {
             throw ProblemType.REFUSED.createException("run=%d has state=%s; this export needs one of %s"
-                    .formatted(runNumber, EnumNames.formatConstant(state), allowedStates.stream().map(EnumNames::formatConstant).toList()));
+                    .formatted(
+                            runNumber,
+                            EnumNames.formatConstant(state),
+                            allowedStates.stream()
+                                    .map(EnumNames::formatConstant)
+                                    .toList()));
         }
         return new RunExport(replica.readState(CenterState::getLedger), runNumber);
     }

@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.gridshed.client.payments.EnergyPool;
@@ -20,13 +22,14 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Converts the ledger's records to those of the API. */
 final class PaymentViews {
     private PaymentViews() {}
 
     static ProgramRate describeRate(Rate rate) {
-        BigDecimal usdPerKwh = BigDecimal.valueOf(rate.getMicroUsdPerKwh(), ProgramRate.MICRO_USD_SCALE).stripTrailingZeros();
+        BigDecimal usdPerKwh = BigDecimal.valueOf(rate.getMicroUsdPerKwh(), ProgramRate.MICRO_USD_SCALE)
+                .stripTrailingZeros();
         return new ProgramRate(
                 rate.getProgram(),
                 Instant.ofEpochMilli(rate.getStartMillis()),
@@ -55,13 +58,22 @@ final class PaymentViews {
     }
 
     static PaymentItem describeItem(LedgerItem item) {
-        return new PaymentItem(Strings.emptyToNull(item.getEventId()), Strings.emptyToNull(item.getSeason()), item.getTotals().getLineCount(),
-                item.getTotals().getAmountCents(), item.getPoolsList().stream().map(pool -> describePool(item.getBasis(), pool)).toList());
+        return new PaymentItem(
+                Strings.emptyToNull(item.getEventId()),
+                Strings.emptyToNull(item.getSeason()),
+                item.getTotals().getLineCount(),
+                item.getTotals().getAmountCents(),
+                item.getPoolsList().stream()
+                        .map(pool -> describePool(item.getBasis(), pool))
+                        .toList());
     }
 
     static HomeEarnings.Earning describeEarning(RunRecord run, LedgerItem item, LedgerLine line) {
-        EnergyPool pool = item.getPoolsList().stream().filter(candidate -> candidate.getProgram().equals(line.getProgram()))
-                .findFirst().map(found -> describePool(item.getBasis(), found)).orElse(null);
+        EnergyPool pool = item.getPoolsList().stream()
+                .filter(candidate -> candidate.getProgram().equals(line.getProgram()))
+                .findFirst()
+                .map(found -> describePool(item.getBasis(), found))
+                .orElse(null);
         long earlierCents = line.getEnergyCents() + line.getCreditCents() - line.getAmountCents();
         return new HomeEarnings.Earning(
                 run.getRunNumber(),
@@ -78,7 +90,11 @@ final class PaymentViews {
                 line.getCreditCents(),
                 line.getAmountCents(),
                 pool,
-                explainLine(line, pool) + (earlierCents == 0 ? "" : " This adjusts the %s booked earlier.".formatted(PaymentRun.formatCents(earlierCents))));
+                explainLine(line, pool)
+                        + (earlierCents == 0
+                                ? ""
+                                : " This adjusts the %s booked earlier."
+                                        .formatted(PaymentRun.formatCents(earlierCents))));
     }
 
     static String formatParticipation(LedgerLine line) {
@@ -86,18 +102,29 @@ final class PaymentViews {
     }
 
     private static EnergyPool describePool(EventBasis basis, ProgramPool pool) {
-        Rate rate = basis.getRatesList().stream().filter(candidate -> candidate.getProgram().equals(pool.getProgram())).findFirst().orElseThrow();
+        Rate rate = basis.getRatesList().stream()
+                .filter(candidate -> candidate.getProgram().equals(pool.getProgram()))
+                .findFirst()
+                .orElseThrow();
         ResultReference result = rate.getIsPremisesSource() ? basis.getPremisesResult() : basis.getDeviceResult();
-        return new EnergyPool(describeRate(rate), result.getVersion() == 0 ? null : result.getVersion(), Strings.emptyToNull(result.getStage()),
-                Strings.emptyToNull(result.getHash()), pool.getVerifiedWh(), pool.getPositiveWh(), pool.getEnergyCents());
+        return new EnergyPool(
+                describeRate(rate),
+                result.getVersion() == 0 ? null : result.getVersion(),
+                Strings.emptyToNull(result.getStage()),
+                Strings.emptyToNull(result.getHash()),
+                pool.getVerifiedWh(),
+                pool.getPositiveWh(),
+                pool.getEnergyCents());
     }
 
     private static String explainLine(LedgerLine line, @Nullable EnergyPool pool) {
         String credit = PaymentRun.formatCents(line.getCreditCents());
         return switch (line.getParticipation()) {
-            case PARTICIPATION_NONE, UNRECOGNIZED -> "Nothing is owed any more: the account, the program, the rate or the result has changed.";
+            case PARTICIPATION_NONE, UNRECOGNIZED ->
+                "Nothing is owed any more: the account, the program, the rate or the result has changed.";
             case PARTICIPATION_SEASON -> credit + " for taking part in the season.";
-            case PARTICIPATION_CONTROL, PARTICIPATION_TREATED -> credit + " for taking part. " + explainEnergy(line, requireNonNull(pool));
+            case PARTICIPATION_CONTROL, PARTICIPATION_TREATED ->
+                credit + " for taking part. " + explainEnergy(line, requireNonNull(pool));
         };
     }
 
@@ -112,8 +139,15 @@ final class PaymentViews {
             return "Nothing for energy, because no reduction was measured.";
         }
         return "%s for %s kWh at $%s per kWh: the home measured %s kWh, and all homes' reductions of %s kWh are scaled to the verified %s kWh (%s result, version %d)."
-                .formatted(PaymentRun.formatCents(line.getEnergyCents()), convertToKwh(line.getCreditedWh()), pool.rate().usdPerKwh(), convertToKwh(line.getMeasuredWh()),
-                        convertToKwh(pool.positiveWh()), convertToKwh(Math.max(0, pool.verifiedWh())), pool.resultStage(), pool.resultVersion());
+                .formatted(
+                        PaymentRun.formatCents(line.getEnergyCents()),
+                        convertToKwh(line.getCreditedWh()),
+                        pool.rate().usdPerKwh(),
+                        convertToKwh(line.getMeasuredWh()),
+                        convertToKwh(pool.positiveWh()),
+                        convertToKwh(Math.max(0, pool.verifiedWh())),
+                        pool.resultStage(),
+                        pool.resultVersion());
     }
 
     private static BigDecimal convertToKwh(long wattHours) {

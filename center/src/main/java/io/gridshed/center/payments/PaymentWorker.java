@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /** The leader's background work on the ledger. A new leader continues a run after its last complete item. */
 public record PaymentWorker(CenterReplica replica, ResultSource results) {
     public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -22,13 +23,17 @@ public record PaymentWorker(CenterReplica replica, ResultSource results) {
     public void processRuns() {
         while (replica.isLeader()) {
             PaymentLedger ledger = replica.readState(CenterState::getLedger);
-            Optional<RunRecord> running = ledger.findNewestRun().filter(run -> run.getState() == RunState.RUN_STATE_RUNNING);
+            Optional<RunRecord> running =
+                    ledger.findNewestRun().filter(run -> run.getState() == RunState.RUN_STATE_RUNNING);
             Optional<RunRecord> superseded = ledger.findUnpurgedRun();
             if (running.isPresent()) {
                 completeRun(running.get());
             } else if (superseded.isPresent()) {
-                replica.appendEntry(CenterEntry.newBuilder().setRunStep(RunStep.newBuilder().setRunNumber(superseded.get().getRunNumber())
-                        .setPurgeEndBucket(ledger.findPurgeEndBucket(superseded.get(), MAX_PURGE_OPERATION_COUNT))));
+                replica.appendEntry(CenterEntry.newBuilder()
+                        .setRunStep(RunStep.newBuilder()
+                                .setRunNumber(superseded.get().getRunNumber())
+                                .setPurgeEndBucket(
+                                        ledger.findPurgeEndBucket(superseded.get(), MAX_PURGE_OPERATION_COUNT))));
             } else {
                 return;
             }

@@ -8,6 +8,7 @@ import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.RegionResultsClient;
 import java.util.List;
+
 /** Reads the center's result versions, and their rows from the regions. */
 public record PublishedResults(NodeContext context, CenterResults results) implements ResultSource {
     @Override
@@ -22,6 +23,7 @@ public record PublishedResults(NodeContext context, CenterResults results) imple
 
     @Override
     public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        return RegionResultsClient.connectToRegion(context, version.manifest().region()).readRows(version, pageIndex);
+        return RegionResultsClient.connectToRegion(context, version.manifest().region())
+                .readRows(version, pageIndex);
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.ResultRow;
 import java.util.List;
+
 /** The published results that payments follow from. Calls block. */
 public interface ResultSource {
     /** Returns the versions of the event's result on the devices' meters, oldest first. */

@@ -20,6 +20,7 @@ import io.gridshed.core.payments.proto.Omissions;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.ResultReference;
 import io.gridshed.core.payments.proto.RunRecord;
+import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -28,7 +29,6 @@ import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.grpc.StatusRuntimeException;
-import io.gridshed.core.premises.MeterRegistry;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Collection;
@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** Computes the items that a run still lacks: one per event whose amounts have changed, and then one per such season. */
 final class RunAttempt {
     private static final int MAX_LISTED_OMISSION_COUNT = 100;
@@ -68,10 +69,15 @@ final class RunAttempt {
     }
 
     void completeRun() {
-        long firstRateMillis = rates.stream().mapToLong(Rate::getStartMillis).min().orElse(Long.MAX_VALUE);
+        long firstRateMillis =
+                rates.stream().mapToLong(Rate::getStartMillis).min().orElse(Long.MAX_VALUE);
         List<PastEvent> allEvents = listEvents();
-        List<PastEvent> coveredEvents = allEvents.stream().filter(event -> event.startMillis < run.getPeriod().getEndMillis()).toList();
-        long unratedCount = coveredEvents.stream().filter(event -> event.startMillis < firstRateMillis).count();
+        List<PastEvent> coveredEvents = allEvents.stream()
+                .filter(event -> event.startMillis < run.getPeriod().getEndMillis())
+                .toList();
+        long unratedCount = coveredEvents.stream()
+                .filter(event -> event.startMillis < firstRateMillis)
+                .count();
         if (unratedCount > 0) {
             addOmission("No program had a rate at the start of event_count=" + unratedCount + " events");
         }
@@ -82,9 +88,15 @@ final class RunAttempt {
 
     /** Returns all events in order of start. */
     private List<PastEvent> listEvents() {
-        return Stream.iterate(readEventPage(Long.MAX_VALUE), page -> !page.isEmpty(), page -> readEventPage(page.getLast().getEventNumber()))
+        return Stream.iterate(
+                        readEventPage(Long.MAX_VALUE),
+                        page -> !page.isEmpty(),
+                        page -> readEventPage(page.getLast().getEventNumber()))
                 .flatMap(List::stream)
-                .map(event -> new PastEvent(event.getEventId(), event.getStartMillis(), event.getIsCancelled() && event.getCancelMillis() <= event.getStartMillis()))
+                .map(event -> new PastEvent(
+                        event.getEventId(),
+                        event.getStartMillis(),
+                        event.getIsCancelled() && event.getCancelMillis() <= event.getStartMillis()))
                 .sorted(Comparator.comparingLong(PastEvent::startMillis).thenComparing(PastEvent::eventId))
                 .toList();
     }
@@ -101,23 +113,27 @@ final class RunAttempt {
             }
             return;
         }
-        EventBasis.Builder basis = EventBasis.newBuilder().setStartMillis(event.startMillis)
+        EventBasis.Builder basis = EventBasis.newBuilder()
+                .setStartMillis(event.startMillis)
                 .setDeviceResult(referenceResult(deviceVersions.getLast()))
                 .addAllRates(listRatesInForce(event, deviceVersions.getLast()));
         ResultVersion premisesVersion = null;
         if (basis.getRatesList().stream().anyMatch(Rate::getIsPremisesSource)) {
             premisesVersion = Iterables.getLast(results.listPremisesVersions(event.eventId), null);
             if (premisesVersion == null) {
-                addOmission("event_id=" + event.eventId + " has no result with source=premises yet, so those programs pay no energy");
+                addOmission("event_id=" + event.eventId
+                        + " has no result with source=premises yet, so those programs pay no energy");
             } else {
                 basis.setPremisesResult(referenceResult(premisesVersion));
             }
         }
-        LedgerItem.Builder item = LedgerItem.newBuilder().setEventId(event.eventId).setBasis(basis);
+        LedgerItem.Builder item =
+                LedgerItem.newBuilder().setEventId(event.eventId).setBasis(basis);
         BookedEntitlements booked = readBooked(item.build());
         LedgerItem newest = booked.findNewestItem().orElse(LedgerItem.getDefaultInstance());
         boolean hasSameBasis = newest.getBasis().equals(item.getBasis());
-        if (isInThisRun(booked) || (hasSameBasis && event.startMillis < run.getPeriod().getRecheckStartMillis())) {
+        if (isInThisRun(booked)
+                || (hasSameBasis && event.startMillis < run.getPeriod().getRecheckStartMillis())) {
             return;
         }
         Entitlements owed = booked;
@@ -125,15 +141,21 @@ final class RunAttempt {
             item.addAllPools(newest.getPoolsList());
         } else {
             try {
-            var computed = new EventEntitlements(readMeasurements(basis.getRatesList(), deviceVersions, premisesVersion));
-            item.addAllPools(computed.getPools());
-            owed = computed;
+                var computed =
+                        new EventEntitlements(readMeasurements(basis.getRatesList(), deviceVersions, premisesVersion));
+                item.addAllPools(computed.getPools());
+                owed = computed;
             } catch (StatusRuntimeException e) {
-                addOmission("event_id=%s keeps its booked amounts, because its rows cannot be read: %s".formatted(event.eventId, e.getMessage()));
+                addOmission("event_id=%s keeps its booked amounts, because its rows cannot be read: %s"
+                        .formatted(event.eventId, e.getMessage()));
                 return;
             }
         }
-        writer.writeItem(item.build(), booked, owed.assignAccounts(homeId -> meters.findAccountId(homeId, event.startMillis).orElse("")));
+        writer.writeItem(
+                item.build(),
+                booked,
+                owed.assignAccounts(homeId ->
+                        meters.findAccountId(homeId, event.startMillis).orElse("")));
     }
 
     /** A season's credits follow from the events' lines, so they change only with an event that has, or had, a rate of that season. */
@@ -144,9 +166,14 @@ final class RunAttempt {
                 .flatMap(item -> item.getBasis().getRatesList().stream())
                 .forEach(rate -> seasons.putIfAbsent(rate.getSeason(), new SeasonEntitlements()));
         for (PastEvent event : events) {
-            BookedEntitlements booked = readBooked(LedgerItem.newBuilder().setEventId(event.eventId).build());
-            booked.findNewestItem().ifPresent(item -> seasons.forEach((name, season) -> season.addEvent(
-                    booked, item.getBasis().getRatesList().stream().filter(rate -> rate.getSeason().equals(name)).toList())));
+            BookedEntitlements booked =
+                    readBooked(LedgerItem.newBuilder().setEventId(event.eventId).build());
+            booked.findNewestItem()
+                    .ifPresent(item -> seasons.forEach((name, season) -> season.addEvent(
+                            booked,
+                            item.getBasis().getRatesList().stream()
+                                    .filter(rate -> rate.getSeason().equals(name))
+                                    .toList())));
         }
         seasons.forEach((name, owed) -> {
             LedgerItem item = LedgerItem.newBuilder().setSeason(name).build();
@@ -162,27 +189,36 @@ final class RunAttempt {
     }
 
     private boolean isInThisRun(BookedEntitlements booked) {
-        return booked.findNewestItem().filter(item -> item.getRunNumber() == run.getRunNumber()).isPresent();
+        return booked.findNewestItem()
+                .filter(item -> item.getRunNumber() == run.getRunNumber())
+                .isPresent();
     }
 
     private Collection<Rate> listRatesInForce(PastEvent event, ResultVersion version) {
         ZoneId zone = version.regions().getFirst().manifest().parameters().timeZone();
-        String year = Integer.toString(Instant.ofEpochMilli(event.startMillis).atZone(zone).getYear());
+        String year = Integer.toString(
+                Instant.ofEpochMilli(event.startMillis).atZone(zone).getYear());
         Map<String, Rate> ratesByProgram = new TreeMap<>();
         for (Rate rate : rates) {
             if (rate.getStartMillis() <= event.startMillis) {
-                ratesByProgram.put(rate.getProgram(), rate.getSeason().isEmpty() ? rate.toBuilder().setSeason(year).build() : rate);
+                ratesByProgram.put(
+                        rate.getProgram(),
+                        rate.getSeason().isEmpty()
+                                ? rate.toBuilder().setSeason(year).build()
+                                : rate);
             }
         }
         return ratesByProgram.values();
     }
 
-    private HomeMeasurements readMeasurements(List<Rate> eventRates, List<ResultVersion> deviceVersions, @Nullable ResultVersion premisesVersion) {
+    private HomeMeasurements readMeasurements(
+            List<Rate> eventRates, List<ResultVersion> deviceVersions, @Nullable ResultVersion premisesVersion) {
         var measurements = new HomeMeasurements(eventRates);
         if (deviceVersions.getLast().event().manifest().totals().treatedCount() == 0) {
             return measurements;
         }
-        for (PublishedManifest<RegionalManifest> regional : deviceVersions.getLast().regions()) {
+        for (PublishedManifest<RegionalManifest> regional :
+                deviceVersions.getLast().regions()) {
             Stream.concat(streamRows(regional), streamEarlierControls(regional, deviceVersions))
                     .forEach(row -> measurements.addDeviceRow(row, getProgram(row.participant())));
         }
@@ -193,11 +229,13 @@ final class RunAttempt {
     }
 
     /** A day-matching version has no control rows, but a change to such a method must not take back the controls' credit. */
-    private Stream<ResultRow> streamEarlierControls(PublishedManifest<RegionalManifest> newest, List<ResultVersion> versions) {
+    private Stream<ResultRow> streamEarlierControls(
+            PublishedManifest<RegionalManifest> newest, List<ResultVersion> versions) {
         return versions.reversed().stream()
                 .flatMap(version -> version.regions().stream())
-                .filter(regional -> regional.manifest().region().equals(newest.manifest().region())
-                        && regional.manifest().parameters().method() == BaselineMethod.CONTROL_GROUP)
+                .filter(regional ->
+                        regional.manifest().region().equals(newest.manifest().region())
+                                && regional.manifest().parameters().method() == BaselineMethod.CONTROL_GROUP)
                 .findFirst()
                 .filter(regional -> !regional.hash().equals(newest.hash()))
                 .stream()
@@ -206,14 +244,18 @@ final class RunAttempt {
     }
 
     private Stream<ResultRow> streamRows(PublishedManifest<RegionalManifest> regional) {
-        return IntStream.range(0, regional.manifest().pageCount()).mapToObj(page -> results.readRows(regional, page)).flatMap(List::stream);
+        return IntStream.range(0, regional.manifest().pageCount())
+                .mapToObj(page -> results.readRows(regional, page))
+                .flatMap(List::stream);
     }
 
     private String getProgram(Participant device) {
         String program = device.program();
         if (program == null) {
             int index = directory.findDeviceIndex(device.deviceId());
-            program = index == DeviceIdTable.NOT_FOUND ? "" : directory.getRecord(index).getProgram();
+            program = index == DeviceIdTable.NOT_FOUND
+                    ? ""
+                    : directory.getRecord(index).getProgram();
         }
         return program.isEmpty() ? ProgramRate.DEFAULT_PROGRAM : program;
     }
@@ -222,10 +264,14 @@ final class RunAttempt {
     private ResultReference referenceResult(ResultVersion version) {
         EventManifest manifest = version.event().manifest();
         if (!manifest.missingRegions().isEmpty()) {
-            addOmission("event_id=%s has no result yet in regions=%s".formatted(manifest.eventId(), manifest.missingRegions()));
+            addOmission("event_id=%s has no result yet in regions=%s"
+                    .formatted(manifest.eventId(), manifest.missingRegions()));
         }
-        return ResultReference.newBuilder().setVersion(manifest.version()).setHash(version.event().hash())
-                .setStage(EnumNames.formatConstant(manifest.stage())).build();
+        return ResultReference.newBuilder()
+                .setVersion(manifest.version())
+                .setHash(version.event().hash())
+                .setStage(EnumNames.formatConstant(manifest.stage()))
+                .build();
     }
 
     private void addOmission(String detail) {

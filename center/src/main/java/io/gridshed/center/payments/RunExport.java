@@ -12,11 +12,24 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** Writes a complete run as CSV, one hash bucket at a time. Every export of a run has the same bytes. */
 record RunExport(PaymentLedger ledger, long runNumber) {
-    private static final List<String> BILLING_COLUMNS = List.of("payment_id", "run", "account_id", "home_id", "program", "amount_cents");
-    private static final List<String> LINE_COLUMNS = List.of("run", "account_id", "home_id", "program", "event_id", "season", "participation",
-            "measured_wh", "credited_wh", "energy_cents", "credit_cents", "amount_cents");
+    private static final List<String> BILLING_COLUMNS =
+            List.of("payment_id", "run", "account_id", "home_id", "program", "amount_cents");
+    private static final List<String> LINE_COLUMNS = List.of(
+            "run",
+            "account_id",
+            "home_id",
+            "program",
+            "event_id",
+            "season",
+            "participation",
+            "measured_wh",
+            "credited_wh",
+            "energy_cents",
+            "credit_cents",
+            "amount_cents");
 
     /** Writes one row for each account, home and program whose sum is not zero. */
     void writeBilling(OutputStream output) throws IOException {
@@ -25,11 +38,15 @@ record RunExport(PaymentLedger ledger, long runNumber) {
         try (var csv = new CsvWriter(output, BILLING_COLUMNS)) {
             for (int bucket = 0; bucket < PaymentLedger.BUCKET_COUNT; bucket++) {
                 Map<LedgerLine, Long> centsByKey = new TreeMap<>(Entitlements.KEY_ORDER);
-                ledger.listRunBookings(runNumber, items, bucket).forEach(booking -> centsByKey.merge(booking.line(), booking.line().getAmountCents(), Long::sum));
+                ledger.listRunBookings(runNumber, items, bucket)
+                        .forEach(booking ->
+                                centsByKey.merge(booking.line(), booking.line().getAmountCents(), Long::sum));
                 centsByKey.values().removeIf(cents -> cents == 0);
                 for (Map.Entry<LedgerLine, Long> payment : centsByKey.entrySet()) {
                     rowCount++;
-                    addKey(csv.addText("R" + runNumber + "-" + rowCount), payment.getKey()).addNumber(payment.getValue()).endRow();
+                    addKey(csv.addText("R" + runNumber + "-" + rowCount), payment.getKey())
+                            .addNumber(payment.getValue())
+                            .endRow();
                 }
             }
         }
@@ -41,9 +58,16 @@ record RunExport(PaymentLedger ledger, long runNumber) {
             for (int bucket = 0; bucket < PaymentLedger.BUCKET_COUNT; bucket++) {
                 for (PaymentLedger.Booking booking : ledger.listRunBookings(runNumber, items, bucket)) {
                     LedgerLine line = booking.line();
-                    addKey(csv, line).addText(booking.item().getEventId()).addText(booking.item().getSeason()).addText(PaymentViews.formatParticipation(line))
-                            .addNumber(line.getMeasuredWh()).addNumber(line.getCreditedWh()).addNumber(line.getEnergyCents())
-                            .addNumber(line.getCreditCents()).addNumber(line.getAmountCents()).endRow();
+                    addKey(csv, line)
+                            .addText(booking.item().getEventId())
+                            .addText(booking.item().getSeason())
+                            .addText(PaymentViews.formatParticipation(line))
+                            .addNumber(line.getMeasuredWh())
+                            .addNumber(line.getCreditedWh())
+                            .addNumber(line.getEnergyCents())
+                            .addNumber(line.getCreditCents())
+                            .addNumber(line.getAmountCents())
+                            .endRow();
                 }
             }
             if (ledger.getRun(runNumber).getState() == RunState.RUN_STATE_SUPERSEDED) {
@@ -53,6 +77,9 @@ record RunExport(PaymentLedger ledger, long runNumber) {
     }
 
     private CsvWriter addKey(CsvWriter csv, LedgerLine line) throws IOException {
-        return csv.addNumber(runNumber).addText(line.getAccountId()).addText(line.getHomeId()).addText(line.getProgram());
+        return csv.addNumber(runNumber)
+                .addText(line.getAccountId())
+                .addText(line.getHomeId())
+                .addText(line.getProgram());
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.center.payments;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import io.gridshed.center.log.CenterReplica;
@@ -20,7 +22,7 @@ import io.gridshed.core.payments.proto.RunStep;
 import io.gridshed.replication.ArchiveScope;
 import java.util.List;
 import org.roaringbitmap.RoaringBitmap;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
+
 /** Appends the steps of one attempt at a run. It has one small entry in flight at a time, so a cancel waits for at most that one. */
 final class RunWriter {
     private static final int MAX_BATCH_BYTES = 48 << 10;
@@ -43,7 +45,9 @@ final class RunWriter {
         this.replica = replica;
         position = RunStep.newBuilder().setRunNumber(run.getRunNumber()).setAttempt(run.getAttempt() + 1);
         appendStep(position.clone().setClaim(true));
-        position.setItemIndex(replica.readState(CenterState::getLedger).getRun(run.getRunNumber()).getItemCount());
+        position.setItemIndex(replica.readState(CenterState::getLedger)
+                .getRun(run.getRunNumber())
+                .getItemCount());
     }
 
     /** Books the differences between {@code booked} and {@code owed} as {@code item}, unless neither a line nor the basis has changed. */
@@ -59,7 +63,8 @@ final class RunWriter {
             }
             lines.forEach(line -> addLine(totals, line));
             buckets.add(bucket);
-            ByteString content = LineList.newBuilder().addAllLines(lines).build().toByteString();
+            ByteString content =
+                    LineList.newBuilder().addAllLines(lines).build().toByteString();
             batch.addPages(LedgerPage.newBuilder().setBucket(bucket).setLines(content));
             batchBytes += content.size();
             if (batchBytes >= MAX_BATCH_BYTES || batch.getPagesCount() == MAX_BATCH_PAGE_COUNT) {
@@ -71,8 +76,13 @@ final class RunWriter {
         if (batch.getPagesCount() > 0) {
             appendStep(position.clone().setPages(batch));
         }
-        if (!buckets.isEmpty() || !booked.findNewestItem().orElse(LedgerItem.getDefaultInstance()).getBasis().equals(item.getBasis())) {
-            appendStep(position.clone().setItem(item.toBuilder().setTotals(totals).setBuckets(Bitmaps.encodeBitmap(buckets))));
+        if (!buckets.isEmpty()
+                || !booked.findNewestItem()
+                        .orElse(LedgerItem.getDefaultInstance())
+                        .getBasis()
+                        .equals(item.getBasis())) {
+            appendStep(position.clone()
+                    .setItem(item.toBuilder().setTotals(totals).setBuckets(Bitmaps.encodeBitmap(buckets))));
             position.setItemIndex(position.getItemIndex() + 1);
         }
     }
@@ -85,7 +95,8 @@ final class RunWriter {
 
     private void appendStep(RunStep.Builder step) {
         byte[] result = replica.appendEntry(CenterEntry.newBuilder().setRunStep(step));
-        if (!parseMessage(BoolValue.parser(), result, "The result of a run step").getValue()) {
+        if (!parseMessage(BoolValue.parser(), result, "The result of a run step")
+                .getValue()) {
             throw new FencedException(step);
         }
     }

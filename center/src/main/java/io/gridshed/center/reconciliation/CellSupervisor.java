@@ -110,6 +110,7 @@ final class CellSupervisor {
             replica.appendEntry(CenterEntry.newBuilder()
                     .setEventsFinished(EventsFinished.newBuilder()
                             .setCell(identifyCell(status.getCellId()))
+                            .setRegionTimeMillis(status.getRegionTimeMillis())
                             .addAllEventIds(finishedIds)));
         }
     }

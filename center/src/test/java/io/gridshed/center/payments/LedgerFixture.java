@@ -1,5 +1,9 @@
 package io.gridshed.center.payments;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
@@ -44,9 +48,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import static org.awaitility.Awaitility.await;
+
 /** A center on an in-memory log, with scripted result rows. */
 final class LedgerFixture implements ResultSource {
     static final Instant FIRST_DAY = Instant.parse("2026-07-01T17:00:00Z");
@@ -69,7 +71,8 @@ final class LedgerFixture implements ResultSource {
     LedgerFixture() {
         var log = new InMemoryLog(stateMachine);
         ReplicatedLog observedLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
-            if (method.getName().equals("appendEntry") && CenterEntry.parseFrom((byte[]) arguments[0]).hasRunStep()) {
+            if (method.getName().equals("appendEntry")
+                    && CenterEntry.parseFrom((byte[]) arguments[0]).hasRunStep()) {
                 stepListener.run();
             }
             return method.invoke(log, arguments);
@@ -88,30 +91,64 @@ final class LedgerFixture implements ResultSource {
     }
 
     void setRate(String program, int dayOffset, String usdPerKwh, String usdPerEvent, String usdPerSeason) {
-        payments.putRate(createCaller(), new ProgramRate(program, getDay(dayOffset), new BigDecimal(usdPerKwh), new BigDecimal(usdPerEvent), new BigDecimal(usdPerSeason), null, null));
+        payments.putRate(
+                createCaller(),
+                new ProgramRate(
+                        program,
+                        getDay(dayOffset),
+                        new BigDecimal(usdPerKwh),
+                        new BigDecimal(usdPerEvent),
+                        new BigDecimal(usdPerSeason),
+                        null,
+                        null));
     }
 
     void enrollDevice(String deviceId, String program) {
-        replica.appendEntry(CenterEntry.newBuilder().setImportDevices(DeviceBatch.newBuilder().setRequestId(deviceId).setRegion("north")
-                .addDevices(DeviceRecord.newBuilder().setDeviceId(deviceId).setRatedWatts(1000).setProgram(program))));
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRequestId(deviceId)
+                        .setRegion("north")
+                        .addDevices(DeviceRecord.newBuilder()
+                                .setDeviceId(deviceId)
+                                .setRatedWatts(1000)
+                                .setProgram(program))));
     }
 
     void setAccount(String homeId, String accountId, int dayOffset) {
-        replica.readState(CenterState::getMeters).applyBatch(MeterBatch.newBuilder().addPeriods(MeterPeriod.newBuilder().setMeterId(homeId).setHomeId(homeId)
-                .setAccountId(accountId).setStartMillis(getDay(dayOffset).toEpochMilli()).setEndMillis(Long.MAX_VALUE)).build(), 0);
+        replica.readState(CenterState::getMeters)
+                .applyBatch(
+                        MeterBatch.newBuilder()
+                                .addPeriods(MeterPeriod.newBuilder()
+                                        .setMeterId(homeId)
+                                        .setHomeId(homeId)
+                                        .setAccountId(accountId)
+                                        .setStartMillis(getDay(dayOffset).toEpochMilli())
+                                        .setEndMillis(Long.MAX_VALUE))
+                                .build(),
+                        0);
     }
 
     void createEvent(String eventId, int dayOffset) {
         long startMillis = getDay(dayOffset).toEpochMilli();
-        CreateEvent.Builder creation = CreateEvent.newBuilder().putCapacityWatts("north", 1e6)
-                .setEvent(EventRecord.newBuilder().setEventId(eventId).setTargetWatts(1000).setStartMillis(startMillis).setEndMillis(startMillis + 3_600_000));
-        stateMachine.readState(state -> state.applyEntry(CenterEntry.newBuilder().setFormatVersion(CenterState.FORMAT.currentVersion()).setTimeMillis(startMillis)
-                .addRegions("north").setRequest(OperatorRequest.newBuilder().setRequestId(eventId).setCreateEvent(creation)).build()));
+        CreateEvent.Builder creation = CreateEvent.newBuilder()
+                .putCapacityWatts("north", 1e6)
+                .setEvent(EventRecord.newBuilder()
+                        .setEventId(eventId)
+                        .setTargetWatts(1000)
+                        .setStartMillis(startMillis)
+                        .setEndMillis(startMillis + 3_600_000));
+        stateMachine.readState(state -> state.applyEntry(CenterEntry.newBuilder()
+                .setFormatVersion(CenterState.FORMAT.currentVersion())
+                .setTimeMillis(startMillis)
+                .addRegions("north")
+                .setRequest(OperatorRequest.newBuilder().setRequestId(eventId).setCreateEvent(creation))
+                .build()));
     }
 
     /** Each row is "DEVICE HOME WH", where a control has "control" for WH. It has no program, like a row of an earlier release. */
     void publishResult(String eventId, BaselineMethod method, String... rows) {
-        deviceVersions.put(eventId, createVersion(eventId, deviceVersions.get(eventId).size() + 1, method, rows));
+        deviceVersions.put(
+                eventId, createVersion(eventId, deviceVersions.get(eventId).size() + 1, method, rows));
     }
 
     void publishResult(String eventId, String... rows) {
@@ -123,7 +160,8 @@ final class LedgerFixture implements ResultSource {
     }
 
     long startRun(int endDayOffset) {
-        return payments.startRun(createCaller(), new PaymentRunRequest(getDay(endDayOffset), null)).run();
+        return payments.startRun(createCaller(), new PaymentRunRequest(getDay(endDayOffset), null))
+                .run();
     }
 
     void processRuns() {
@@ -140,7 +178,11 @@ final class LedgerFixture implements ResultSource {
     List<String> readBilling(PaymentRun run) throws IOException {
         var output = new ByteArrayOutputStream();
         payments.exportBilling(run.run(), output);
-        return output.toString(UTF_8).lines().skip(1).map(line -> line.replaceFirst("^R\\d+-\\d+,\\d+,", "")).toList();
+        return output.toString(UTF_8)
+                .lines()
+                .skip(1)
+                .map(line -> line.replaceFirst("^R\\d+-\\d+,\\d+,", ""))
+                .toList();
     }
 
     @Override
@@ -163,18 +205,42 @@ final class LedgerFixture implements ResultSource {
 
     private ResultVersion createVersion(String eventId, int version, BaselineMethod method, String... rows) {
         var signed = new SignedManifest("document " + rowsByHash.size(), "");
-        rowsByHash.put(signed.computeHash(), Arrays.stream(rows).map(LedgerFixture::parseRow).toList());
-        EventManifest manifest = LENIENT_MAPPER.convertValue(Map.of("eventId", eventId, "version", version, "stage", "FINAL", "missingRegions", List.of(),
-                "totals", Map.of("treatedCount", 1, "flagCounts", Map.of())), EventManifest.class);
-        var parameters = new VerificationParameters(method, FIRST_DAY, FIRST_DAY, 300, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
-        RegionalManifest regional = LENIENT_MAPPER.convertValue(Map.of("region", "north", "pageCount", 1, "parameters", parameters), RegionalManifest.class);
-        return new ResultVersion(new PublishedManifest<>(signed.computeHash(), manifest, signed), List.of(new PublishedManifest<>(signed.computeHash(), regional, signed)));
+        rowsByHash.put(
+                signed.computeHash(),
+                Arrays.stream(rows).map(LedgerFixture::parseRow).toList());
+        EventManifest manifest = LENIENT_MAPPER.convertValue(
+                Map.of(
+                        "eventId",
+                        eventId,
+                        "version",
+                        version,
+                        "stage",
+                        "FINAL",
+                        "missingRegions",
+                        List.of(),
+                        "totals",
+                        Map.of("treatedCount", 1, "flagCounts", Map.of())),
+                EventManifest.class);
+        var parameters = new VerificationParameters(
+                method, FIRST_DAY, FIRST_DAY, 300, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
+        RegionalManifest regional = LENIENT_MAPPER.convertValue(
+                Map.of("region", "north", "pageCount", 1, "parameters", parameters), RegionalManifest.class);
+        return new ResultVersion(
+                new PublishedManifest<>(signed.computeHash(), manifest, signed),
+                List.of(new PublishedManifest<>(signed.computeHash(), regional, signed)));
     }
 
     private static ResultRow parseRow(String row) {
         List<String> fields = Splitter.on(' ').splitToList(row);
         boolean isTreated = !fields.get(2).equals("control");
-        return LENIENT_MAPPER.convertValue(Map.of("participant", Map.of("deviceId", fields.get(0), "homeId", fields.get(1), "treated", isTreated),
-                "shedWh", isTreated ? fields.get(2) : "0", "flags", List.of()), ResultRow.class);
+        return LENIENT_MAPPER.convertValue(
+                Map.of(
+                        "participant",
+                        Map.of("deviceId", fields.get(0), "homeId", fields.get(1), "treated", isTreated),
+                        "shedWh",
+                        isTreated ? fields.get(2) : "0",
+                        "flags",
+                        List.of()),
+                ResultRow.class);
     }
 }

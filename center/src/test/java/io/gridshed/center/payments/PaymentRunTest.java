@@ -1,5 +1,8 @@
 package io.gridshed.center.payments;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.client.payments.HomeEarnings;
@@ -17,8 +20,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class PaymentRunTest {
     private static final int END_DAY = 100;
 
@@ -31,10 +33,12 @@ class PaymentRunTest {
         center.publishResult("E1", "a1 a 2500", "a2 a -500", "b1 b 1000", "c1 c -1000", "d1 d control");
 
         // 2 kWh are verified, which is 100 cents in the ratio 2:1. A floor on each home would pay 150.
-        assertThat(payRun()).containsExactlyInAnyOrder(",a,default,167", ",b,default,133", ",c,default,100", ",d,default,100");
+        assertThat(payRun())
+                .containsExactlyInAnyOrder(",a,default,167", ",b,default,133", ",c,default,100", ",d,default,100");
         assertThat(center.payments.getEarnings("a", null).lines().getFirst().explanation())
-                .isEqualTo("$1.00 for taking part. $0.67 for 1.333 kWh at $0.50 per kWh: the home measured 2.000 kWh, and all homes'"
-                        + " reductions of 3.000 kWh are scaled to the verified 2.000 kWh (final result, version 1).");
+                .isEqualTo(
+                        "$1.00 for taking part. $0.67 for 1.333 kWh at $0.50 per kWh: the home measured 2.000 kWh, and all homes'"
+                                + " reductions of 3.000 kWh are scaled to the verified 2.000 kWh (final result, version 1).");
         assertThat(center.completeAndApproveRun(END_DAY).lineCount()).isZero();
     }
 
@@ -50,7 +54,9 @@ class PaymentRunTest {
     @Test
     void usesTheRateAtEachStartAndPaysEachSeasonOnce() throws IOException {
         center.setRate("default", 0, "1", "0", "20");
-        center.payments.putRate(LedgerFixture.createCaller(), new ProgramRate("default", LedgerFixture.getDay(2), new BigDecimal(3), null, null, null, null));
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate("default", LedgerFixture.getDay(2), new BigDecimal(3), null, null, null, null));
         for (int day : List.of(-1, 1, 2, 365)) {
             center.createEvent("E" + day, day);
             center.publishResult("E" + day, "a1 a 1000");
@@ -76,7 +82,8 @@ class PaymentRunTest {
         assertThat(center.readBilling(center.completeAndApproveRun(2))).containsExactly(",a,default,-60");
         HomeEarnings earnings = center.payments.getEarnings("a", null);
         assertThat(earnings.totalCents()).isEqualTo(2040);
-        assertThat(earnings.lines().getLast().explanation()).endsWith("version 2). This adjusts the $1.00 booked earlier.");
+        assertThat(earnings.lines().getLast().explanation())
+                .endsWith("version 2). This adjusts the $1.00 booked earlier.");
     }
 
     @Test
@@ -109,7 +116,16 @@ class PaymentRunTest {
     @Test
     void paysADevicesShedOnceIfAnotherProgramPaysFromTheRevenueMeter() throws IOException {
         center.setRate("battery", 0, "1", "0", "0");
-        center.payments.putRate(LedgerFixture.createCaller(), new ProgramRate("cooling", LedgerFixture.FIRST_DAY, BigDecimal.ONE, null, null, null, ProgramRate.Source.PREMISES));
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate(
+                        "cooling",
+                        LedgerFixture.FIRST_DAY,
+                        BigDecimal.ONE,
+                        null,
+                        null,
+                        null,
+                        ProgramRate.Source.PREMISES));
         center.enrollDevice("a1", "battery");
         center.enrollDevice("a2", "cooling");
         center.enrollDevice("b1", "unpaid");
@@ -142,16 +158,20 @@ class PaymentRunTest {
     void approvesAndBillsOnlyTheNewestCompleteRun() throws IOException {
         publishLargeEvents(center);
         long first = center.startRun(END_DAY);
-        assertThatThrownBy(() -> center.payments.approveRun(LedgerFixture.createCaller(), first)).hasMessageContaining("still being computed");
+        assertThatThrownBy(() -> center.payments.approveRun(LedgerFixture.createCaller(), first))
+                .hasMessageContaining("still being computed");
         center.processRuns();
-        assertThatThrownBy(() -> center.readBilling(center.payments.getRun(first))).hasMessageContaining("state=ready");
+        assertThatThrownBy(() -> center.readBilling(center.payments.getRun(first)))
+                .hasMessageContaining("state=ready");
 
         assertThat(payRun()).hasSize(1200);
 
-        assertThatThrownBy(() -> center.payments.approveRun(LedgerFixture.createCaller(), first)).hasMessageContaining("superseded");
+        assertThatThrownBy(() -> center.payments.approveRun(LedgerFixture.createCaller(), first))
+                .hasMessageContaining("superseded");
         assertThat(center.payments.getEarnings("h1000", null).totalCents()).isEqualTo(2 * (100 + 100) + 2000);
         PaymentLedger ledger = center.replica.readState(CenterState::getLedger);
-        assertThat(ledger.listRunBookings(first, ledger.listRunItems(first), PaymentLedger.computeBucket("h1000"))).isEmpty();
+        assertThat(ledger.listRunBookings(first, ledger.listRunItems(first), PaymentLedger.computeBucket("h1000")))
+                .isEmpty();
     }
 
     @Test
@@ -176,7 +196,8 @@ class PaymentRunTest {
             };
             Map<String, Long> centsByHome = new HashMap<>();
             for (int runIndex = 0; runIndex < 2; runIndex++) {
-                interrupted.readBilling(interrupted.completeAndApproveRun(END_DAY)).stream().map(Splitter.on(',')::splitToList)
+                interrupted.readBilling(interrupted.completeAndApproveRun(END_DAY)).stream()
+                        .map(Splitter.on(',')::splitToList)
                         .forEach(row -> centsByHome.merge(row.get(1), Long.parseLong(row.get(3)), Long::sum));
             }
             centsByHome.values().removeIf(cents -> cents == 0);
@@ -191,14 +212,19 @@ class PaymentRunTest {
         var deposed = new RunWriter(center.replica, ledger.getRun(runNumber));
         var _ = new RunWriter(center.replica, ledger.getRun(runNumber));
 
-        assertThatThrownBy(() -> deposed.finishRun(Omissions.getDefaultInstance())).isInstanceOf(RunWriter.FencedException.class);
+        assertThatThrownBy(() -> deposed.finishRun(Omissions.getDefaultInstance()))
+                .isInstanceOf(RunWriter.FencedException.class);
     }
 
     private static void publishLargeEvents(LedgerFixture fixture) {
         fixture.setRate("default", 0, "1", "1", "20");
         for (int day = 1; day <= 2; day++) {
             fixture.createEvent("E" + day, day);
-            fixture.publishResult("E" + day, IntStream.range(0, 1200).mapToObj(index -> "d%d h%d %d".formatted(index, index, index)).toArray(String[]::new));
+            fixture.publishResult(
+                    "E" + day,
+                    IntStream.range(0, 1200)
+                            .mapToObj(index -> "d%d h%d %d".formatted(index, index, index))
+                            .toArray(String[]::new));
         }
     }
 

@@ -1,7 +1,7 @@
 package io.gridshed.core.center;
 
-import com.google.protobuf.BoolValue;
 import com.google.common.collect.Streams;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.AuditRecord;
@@ -454,7 +454,8 @@ public final class CenterState {
     private void recordFinishes(EventsFinished finished) {
         CellIdentity cell = finished.getCell();
         if (cells.isCurrentCell(cell.getRegion(), cell.getCellId())) {
-            finished.getEventIdsList().forEach(eventId -> events.recordFinish(eventId, cell.getRegion()));
+            finished.getEventIdsList()
+                    .forEach(eventId -> events.recordFinish(eventId, cell.getRegion(), finished.getRegionTimeMillis()));
         }
     }
 

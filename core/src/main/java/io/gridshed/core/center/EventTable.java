@@ -105,6 +105,10 @@ public final class EventTable {
                             share.getAppliedRevision() < share.getDeliveredRevision() && share.getHardEndMillis() != 0;
                     long estimateMillis =
                             hasRefused ? share.getHardEndMillis() : Math.max(share.getHardEndMillis(), newestMillis);
+                    if (event.getIsCancelled()) {
+                        // A region that had finished the event gets no cancel, so it confirms no hard end.
+                        estimateMillis = selectEarlierTime(share.getFinishMillis(), estimateMillis);
+                    }
                     // The estimate of a cancel's hard end comes from a center node's clock, which may be wrong.
                     long hardEndMillis =
                             share.getCancelHardEndMillis() == 0 ? estimateMillis : share.getCancelHardEndMillis();
@@ -315,9 +319,14 @@ public final class EventTable {
                         || undeliveredEventIds.contains(event.getEventId()));
     }
 
-    void recordFinish(String eventId, String region) {
+    void recordFinish(String eventId, String region, long finishMillis) {
         updateShare(
-                eventId, region, share -> share.toBuilder().setIsFinished(true).build());
+                eventId,
+                region,
+                share -> share.toBuilder()
+                        .setIsFinished(true)
+                        .setFinishMillis(finishMillis)
+                        .build());
     }
 
     void rebalanceShares(RebalanceShares request) {

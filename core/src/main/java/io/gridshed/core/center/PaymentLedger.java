@@ -1,5 +1,8 @@
 package io.gridshed.core.center;
 
+import static io.gridshed.core.format.StoredMessages.parseMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
@@ -25,8 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import static io.gridshed.core.format.StoredMessages.parseMessage;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /**
  * The payment runs and their lines. Any thread may read.
  *
@@ -61,7 +63,8 @@ public final class PaymentLedger {
     }
 
     public static List<LedgerLine> parseLines(ByteString lineList) {
-        return parseMessage(LineList.parser(), lineList.toByteArray(), "A ledger page").getLinesList();
+        return parseMessage(LineList.parser(), lineList.toByteArray(), "A ledger page")
+                .getLinesList();
     }
 
     public List<Rate> listRates() {
@@ -91,7 +94,8 @@ public final class PaymentLedger {
     }
 
     public List<LedgerItem> listRunItems(long runNumber) {
-        return items.streamAscending(RecordKey.fromNumbers(runNumber), RecordKey.fromNumbers(runNumber + 1)).toList();
+        return items.streamAscending(RecordKey.fromNumbers(runNumber), RecordKey.fromNumbers(runNumber + 1))
+                .toList();
     }
 
     /** Returns the items with the event or season of {@code subject} that are approved or belong to {@code runNumber}, oldest first. */
@@ -121,10 +125,12 @@ public final class PaymentLedger {
     public List<Booking> listHomeBookings(String homeId) {
         int bucket = computeBucket(homeId);
         Map<Long, Boolean> approvals = new HashMap<>();
-        return pages.streamAscending(RecordKey.fromNumbers(bucket), RecordKey.fromNumbers(bucket, getLastApprovedNumber() + 1))
+        return pages.streamAscending(
+                        RecordKey.fromNumbers(bucket), RecordKey.fromNumbers(bucket, getLastApprovedNumber() + 1))
                 .filter(page -> approvals.computeIfAbsent(page.getRunNumber(), this::isApproved))
-                .flatMap(page -> items.findRecord(RecordKey.fromNumbers(page.getRunNumber(), page.getItemIndex())).stream()
-                        .flatMap(item -> streamBookings(item, page)))
+                .flatMap(page ->
+                        items.findRecord(RecordKey.fromNumbers(page.getRunNumber(), page.getItemIndex())).stream()
+                                .flatMap(item -> streamBookings(item, page)))
                 .filter(booking -> booking.line().getHomeId().equals(homeId))
                 .toList();
     }
@@ -152,7 +158,8 @@ public final class PaymentLedger {
 
     /** Returns whether {@code step} was accepted. A rejected one changes nothing. */
     boolean applyStep(RunStep step) {
-        RunRecord.Builder run = findRun(step.getRunNumber()).map(RunRecord::toBuilder).orElse(null);
+        RunRecord.Builder run =
+                findRun(step.getRunNumber()).map(RunRecord::toBuilder).orElse(null);
         if (run == null || !isAcceptable(step, run)) {
             return false;
         }
@@ -161,7 +168,8 @@ public final class PaymentLedger {
             case PAGES -> step.getPages().getPagesList().forEach(page -> putPage(step, page));
             case ITEM -> {
                 putItem(step);
-                run.setItemCount(run.getItemCount() + 1).setTotals(addTotals(run.getTotals(), step.getItem().getTotals()));
+                run.setItemCount(run.getItemCount() + 1)
+                        .setTotals(addTotals(run.getTotals(), step.getItem().getTotals()));
             }
             case FINISH -> run.setState(RunState.RUN_STATE_READY).setOmissions(step.getFinish());
             case PURGE_END_BUCKET -> purgePages(run, step.getPurgeEndBucket());
@@ -173,7 +181,8 @@ public final class PaymentLedger {
 
     private static boolean isAcceptable(RunStep step, RunRecord.Builder run) {
         if (step.hasPurgeEndBucket()) {
-            return run.getState() == RunState.RUN_STATE_SUPERSEDED && step.getPurgeEndBucket() > run.getPurgedBucketCount();
+            return run.getState() == RunState.RUN_STATE_SUPERSEDED
+                    && step.getPurgeEndBucket() > run.getPurgedBucketCount();
         }
         return run.getState() == RunState.RUN_STATE_RUNNING
                 && (step.hasClaim()
@@ -188,7 +197,11 @@ public final class PaymentLedger {
             unpurgedRunNumbers.putRecord(RecordKey.fromNumbers(run.getRunNumber()), Int64Value.of(run.getRunNumber()));
         });
         long runNumber = newest.map(RunRecord::getRunNumber).orElse(0L) + 1;
-        putRun(RunRecord.newBuilder().setRunNumber(runNumber).setPeriod(period).setRequester(principal).setRequestedMillis(nowMillis));
+        putRun(RunRecord.newBuilder()
+                .setRunNumber(runNumber)
+                .setPeriod(period)
+                .setRequester(principal)
+                .setRequestedMillis(nowMillis));
         return Decision.newBuilder().setPaymentRunNumber(runNumber).build();
     }
 
@@ -204,7 +217,10 @@ public final class PaymentLedger {
             return Decisions.refuseAsConflict("run=" + runNumber + " was superseded by a later run");
         }
         if (run.getState() == RunState.RUN_STATE_READY) {
-            putRun(run.toBuilder().setState(RunState.RUN_STATE_APPROVED).setApprover(principal).setApprovedMillis(nowMillis));
+            putRun(run.toBuilder()
+                    .setState(RunState.RUN_STATE_APPROVED)
+                    .setApprover(principal)
+                    .setApprovedMillis(nowMillis));
         }
         return Decision.newBuilder().setPaymentRunNumber(runNumber).build();
     }
@@ -212,14 +228,26 @@ public final class PaymentLedger {
     private void putPage(RunStep step, LedgerPage page) {
         pages.putRecord(
                 RecordKey.fromNumbers(page.getBucket(), step.getRunNumber(), step.getItemIndex()),
-                page.toBuilder().setRunNumber(step.getRunNumber()).setItemIndex(step.getItemIndex()).setAttempt(step.getAttempt()).build());
+                page.toBuilder()
+                        .setRunNumber(step.getRunNumber())
+                        .setItemIndex(step.getItemIndex())
+                        .setAttempt(step.getAttempt())
+                        .build());
     }
 
     private void putItem(RunStep step) {
-        LedgerItem reference = LedgerItem.newBuilder().setRunNumber(step.getRunNumber()).setItemIndex(step.getItemIndex()).build();
-        LedgerItem item = step.getItem().toBuilder().mergeFrom(reference).setAttempt(step.getAttempt()).build();
+        LedgerItem reference = LedgerItem.newBuilder()
+                .setRunNumber(step.getRunNumber())
+                .setItemIndex(step.getItemIndex())
+                .build();
+        LedgerItem item = step.getItem().toBuilder()
+                .mergeFrom(reference)
+                .setAttempt(step.getAttempt())
+                .build();
         items.putRecord(RecordKey.fromNumbers(step.getRunNumber(), step.getItemIndex()), item);
-        itemsBySubject.putRecord(createSubjectKey(item), getSubjectItems(item).toBuilder().addItems(reference).build());
+        itemsBySubject.putRecord(
+                createSubjectKey(item),
+                getSubjectItems(item).toBuilder().addItems(reference).build());
     }
 
     private void purgePages(RunRecord.Builder run, int endBucket) {
@@ -244,11 +272,16 @@ public final class PaymentLedger {
 
     /** A read that stops at this run has all lines of a concurrent approval or none. */
     private long getLastApprovedNumber() {
-        return streamRuns(Long.MAX_VALUE).filter(run -> run.getState() == RunState.RUN_STATE_APPROVED).findFirst().map(RunRecord::getRunNumber).orElse(0L);
+        return streamRuns(Long.MAX_VALUE)
+                .filter(run -> run.getState() == RunState.RUN_STATE_APPROVED)
+                .findFirst()
+                .map(RunRecord::getRunNumber)
+                .orElse(0L);
     }
 
     private Stream<LedgerPage> streamRunPages(long runNumber, int bucket) {
-        return pages.streamAscending(RecordKey.fromNumbers(bucket, runNumber), RecordKey.fromNumbers(bucket, runNumber + 1));
+        return pages.streamAscending(
+                RecordKey.fromNumbers(bucket, runNumber), RecordKey.fromNumbers(bucket, runNumber + 1));
     }
 
     private ItemList getSubjectItems(LedgerItem subject) {
@@ -256,7 +289,8 @@ public final class PaymentLedger {
     }
 
     private static RecordKey createSubjectKey(LedgerItem item) {
-        return RecordKey.fromNumbers(item.getSubjectCase().getNumber()).appendText(item.getEventId() + item.getSeason());
+        return RecordKey.fromNumbers(item.getSubjectCase().getNumber())
+                .appendText(item.getEventId() + item.getSeason());
     }
 
     private static Stream<Booking> streamBookings(LedgerItem item, LedgerPage page) {

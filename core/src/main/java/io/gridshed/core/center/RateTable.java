@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /** The dated rates of all programs. Any thread may read. */
 public final class RateTable {
     private final RecordTable<RateList> ratesByProgram;
@@ -20,15 +21,25 @@ public final class RateTable {
 
     /** Returns all rates, by program and then by start. */
     public List<Rate> listRates() {
-        return ratesByProgram.streamAscending(RecordKey.MIN, RecordKey.MAX).flatMap(list -> list.getRatesList().stream()).toList();
+        return ratesByProgram
+                .streamAscending(RecordKey.MIN, RecordKey.MAX)
+                .flatMap(list -> list.getRatesList().stream())
+                .toList();
     }
 
     void putRate(Rate change) {
         RecordKey key = RecordKey.fromText(change.getProgram());
         NavigableMap<Long, Rate> ratesByStart = new TreeMap<>();
-        ratesByProgram.findRecord(key).ifPresent(list -> list.getRatesList().forEach(rate -> ratesByStart.put(rate.getStartMillis(), rate)));
+        ratesByProgram
+                .findRecord(key)
+                .ifPresent(list -> list.getRatesList().forEach(rate -> ratesByStart.put(rate.getStartMillis(), rate)));
         Map.Entry<Long, Rate> inForce = ratesByStart.floorEntry(change.getStartMillis());
-        ratesByStart.put(change.getStartMillis(), inForce == null ? change : inForce.getValue().toBuilder().mergeFrom(change).build());
-        ratesByProgram.putRecord(key, RateList.newBuilder().addAllRates(ratesByStart.values()).build());
+        ratesByStart.put(
+                change.getStartMillis(),
+                inForce == null
+                        ? change
+                        : inForce.getValue().toBuilder().mergeFrom(change).build());
+        ratesByProgram.putRecord(
+                key, RateList.newBuilder().addAllRates(ratesByStart.values()).build());
     }
 }

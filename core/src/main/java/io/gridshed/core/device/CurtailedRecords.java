@@ -21,7 +21,8 @@ public final class CurtailedRecords {
     public static DeviceRecord selectResultFields(DeviceRecord device) {
         return DeviceRecord.newBuilder()
                 .setHomeId(device.getHomeId())
-                .setFeeder(device.getFeeder()).setProgram(device.getProgram())
+                .setFeeder(device.getFeeder())
+                .setProgram(device.getProgram())
                 .setMeteringKind(device.getMeteringKind())
                 .build();
     }

@@ -225,7 +225,8 @@ public final class DeviceTableView implements DeviceRegistry {
     @Override
     public DeviceRecord getCurtailedRecord(String eventId, int deviceIndex) {
         // The writer saves the earlier record before it changes the columns, so they are read first.
-        DeviceRecord present = DeviceRecord.newBuilder().setProgram(getProgram(deviceIndex))
+        DeviceRecord present = DeviceRecord.newBuilder()
+                .setProgram(getProgram(deviceIndex))
                 .setHomeId(getHomeId(deviceIndex))
                 .setFeeder(getFeeder(deviceIndex))
                 .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))

@@ -1,9 +1,9 @@
 package io.gridshed.core.payments;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /** Divides an integer in proportion to weights, by the largest remainder method. */
 final class Apportionment {
@@ -21,7 +21,9 @@ final class Apportionment {
         BigInteger weightSum = BigInteger.valueOf(Arrays.stream(weights).reduce(0, Math::addExact));
         long[] remainders = new long[weights.length];
         for (int index = 0; index < weights.length; index++) {
-            BigInteger[] division = BigInteger.valueOf(total).multiply(BigInteger.valueOf(weights[index])).divideAndRemainder(weightSum);
+            BigInteger[] division = BigInteger.valueOf(total)
+                    .multiply(BigInteger.valueOf(weights[index]))
+                    .divideAndRemainder(weightSum);
             shares[index] = division[0].longValueExact();
             remainders[index] = division[1].longValueExact();
         }

@@ -1,5 +1,7 @@
 package io.gridshed.core.payments;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.format.Bitmaps;
@@ -12,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
-import static java.util.Objects.requireNonNullElse;
+
 /** What the ledger has booked for one event or season: the newest line of each key, unless that is a reversal. */
 public final class BookedEntitlements implements Entitlements {
     private final PaymentLedger ledger;
@@ -46,13 +48,22 @@ public final class BookedEntitlements implements Entitlements {
         List<LedgerLine> differences = new ArrayList<>();
         for (LedgerLine line : owed.listLines(bucket)) {
             LedgerLine booked = requireNonNullElse(unmatched.remove(line), LedgerLine.getDefaultInstance());
-            if (!line.toBuilder().setAmountCents(booked.getAmountCents()).build().equals(booked)) {
-                differences.add(line.toBuilder().setAmountCents(sumCents(line) - sumCents(booked)).build());
+            if (!line.toBuilder()
+                    .setAmountCents(booked.getAmountCents())
+                    .build()
+                    .equals(booked)) {
+                differences.add(line.toBuilder()
+                        .setAmountCents(sumCents(line) - sumCents(booked))
+                        .build());
             }
         }
         for (LedgerLine booked : unmatched.values()) {
-            differences.add(LedgerLine.newBuilder().setHomeId(booked.getHomeId()).setProgram(booked.getProgram())
-                    .setAccountId(booked.getAccountId()).setAmountCents(-sumCents(booked)).build());
+            differences.add(LedgerLine.newBuilder()
+                    .setHomeId(booked.getHomeId())
+                    .setProgram(booked.getProgram())
+                    .setAccountId(booked.getAccountId())
+                    .setAmountCents(-sumCents(booked))
+                    .build());
         }
         return differences;
     }

@@ -5,10 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
+
 /** What the homes are owed for one event or season. It is read by hash bucket, which bounds the lines that are objects at one time. */
 public interface Entitlements {
     /** Orders lines by their key. */
-    Comparator<LedgerLine> KEY_ORDER = Comparator.comparing(LedgerLine::getHomeId).thenComparing(LedgerLine::getProgram).thenComparing(LedgerLine::getAccountId);
+    Comparator<LedgerLine> KEY_ORDER = Comparator.comparing(LedgerLine::getHomeId)
+            .thenComparing(LedgerLine::getProgram)
+            .thenComparing(LedgerLine::getAccountId);
 
     /** Returns the buckets that may have lines. */
     RoaringBitmap getBuckets();
@@ -28,7 +31,9 @@ public interface Entitlements {
             @Override
             public List<LedgerLine> listLines(int bucket) {
                 return source.listLines(bucket).stream()
-                        .map(line -> line.toBuilder().setAccountId(getAccountId.apply(line.getHomeId())).build())
+                        .map(line -> line.toBuilder()
+                                .setAccountId(getAccountId.apply(line.getHomeId()))
+                                .build())
                         .toList();
             }
         };

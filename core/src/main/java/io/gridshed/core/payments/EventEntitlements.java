@@ -1,5 +1,7 @@
 package io.gridshed.core.payments;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.gridshed.core.payments.proto.LedgerLine;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Divides each program's verified Wh, and their price, among its homes in proportion to their positive measurements. A floor on
  * each measurement alone would pay for noise. Every home of either arm also gets the credit per event.
@@ -47,7 +49,8 @@ public final class EventEntitlements implements Entitlements {
                 division.verifiedWh += home.getMeasuredWh();
             }
         }
-        divisionsByProgram.forEach((program, division) -> pools.add(dividePool(measurements.getRate(program), division)));
+        divisionsByProgram.forEach(
+                (program, division) -> pools.add(dividePool(measurements.getRate(program), division)));
     }
 
     public List<ProgramPool> getPools() {
@@ -65,21 +68,31 @@ public final class EventEntitlements implements Entitlements {
         List<LedgerLine> lines = new ArrayList<>();
         for (LedgerLine home : measurements.listHomes(bucket)) {
             Division division = requireNonNull(divisionsByProgram.get(home.getProgram()));
-            int index = requireNonNull(division.firstIndexesByBucket.get(bucket)) + listedPrograms.add(home.getProgram(), 1);
-            lines.add(home.toBuilder().setCreditedWh(division.creditedWh[index]).setEnergyCents(division.energyCents[index])
-                    .setCreditCents(measurements.getRate(home.getProgram()).getEventCents()).build());
+            int index = requireNonNull(division.firstIndexesByBucket.get(bucket))
+                    + listedPrograms.add(home.getProgram(), 1);
+            lines.add(home.toBuilder()
+                    .setCreditedWh(division.creditedWh[index])
+                    .setEnergyCents(division.energyCents[index])
+                    .setCreditCents(measurements.getRate(home.getProgram()).getEventCents())
+                    .build());
         }
         return lines;
     }
 
     private static ProgramPool dividePool(Rate rate, Division division) {
         long payableWh = Math.max(0, division.verifiedWh);
-        long cents = BigDecimal.valueOf(payableWh).multiply(BigDecimal.valueOf(rate.getMicroUsdPerKwh(), PRODUCT_SCALE))
-                .setScale(0, RoundingMode.HALF_UP).longValueExact();
+        long cents = BigDecimal.valueOf(payableWh)
+                .multiply(BigDecimal.valueOf(rate.getMicroUsdPerKwh(), PRODUCT_SCALE))
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValueExact();
         long[] weights = division.weights.toLongArray();
         division.creditedWh = Apportionment.divideTotal(payableWh, weights);
         division.energyCents = Apportionment.divideTotal(cents, weights);
-        return ProgramPool.newBuilder().setProgram(rate.getProgram()).setVerifiedWh(division.verifiedWh)
-                .setPositiveWh(Arrays.stream(weights).sum()).setEnergyCents(cents).build();
+        return ProgramPool.newBuilder()
+                .setProgram(rate.getProgram())
+                .setVerifiedWh(division.verifiedWh)
+                .setPositiveWh(Arrays.stream(weights).sum())
+                .setEnergyCents(cents)
+                .build();
     }
 }

@@ -1,5 +1,7 @@
 package io.gridshed.core.payments;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
-import static java.util.Objects.requireNonNull;
+
 /** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
 public final class HomeMeasurements {
     /** Precedes the identifier of a device without a home, which is paid as a home of its own. */
@@ -40,13 +42,19 @@ public final class HomeMeasurements {
             addRow(LedgerLine.newBuilder()
                     .setHomeId(device.homeId().isEmpty() ? DEVICE_PREFIX + device.deviceId() : device.homeId())
                     .setProgram(program)
-                    .setParticipation(device.treated() ? Participation.PARTICIPATION_TREATED : Participation.PARTICIPATION_CONTROL)
+                    .setParticipation(
+                            device.treated()
+                                    ? Participation.PARTICIPATION_TREATED
+                                    : Participation.PARTICIPATION_CONTROL)
                     .setMeasuredWh(row.shedWh()));
         }
     }
 
     public void addPremisesRow(ResultRow row) {
-        addRow(LedgerLine.newBuilder().setHomeId(row.participant().homeId()).setProgram(PREMISES_PROGRAM).setMeasuredWh(row.shedWh()));
+        addRow(LedgerLine.newBuilder()
+                .setHomeId(row.participant().homeId())
+                .setProgram(PREMISES_PROGRAM)
+                .setMeasuredWh(row.shedWh()));
     }
 
     Rate getRate(String program) {
@@ -65,9 +73,13 @@ public final class HomeMeasurements {
         }
         Map<String, Map<String, LedgerLine>> sumsByHome = new TreeMap<>();
         for (LedgerLine row : PaymentLedger.parseLines(ByteString.copyFrom(rows.toByteArray()))) {
-            sumsByHome.computeIfAbsent(row.getHomeId(), _ -> new TreeMap<>()).merge(row.getProgram(), row, HomeMeasurements::addRows);
+            sumsByHome
+                    .computeIfAbsent(row.getHomeId(), _ -> new TreeMap<>())
+                    .merge(row.getProgram(), row, HomeMeasurements::addRows);
         }
-        return sumsByHome.values().stream().flatMap(sums -> applySources(sums).stream()).toList();
+        return sumsByHome.values().stream()
+                .flatMap(sums -> applySources(sums).stream())
+                .toList();
     }
 
     /**
@@ -76,8 +88,13 @@ public final class HomeMeasurements {
      */
     private List<LedgerLine> applySources(Map<String, LedgerLine> sumsByProgram) {
         LedgerLine premises = sumsByProgram.remove(PREMISES_PROGRAM);
-        long remainingWh = premises == null ? 0 : premises.getMeasuredWh()
-                - sumsByProgram.values().stream().filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource()).mapToLong(LedgerLine::getMeasuredWh).sum();
+        long remainingWh = premises == null
+                ? 0
+                : premises.getMeasuredWh()
+                        - sumsByProgram.values().stream()
+                                .filter(sum -> !getRate(sum.getProgram()).getIsPremisesSource())
+                                .mapToLong(LedgerLine::getMeasuredWh)
+                                .sum();
         List<LedgerLine> lines = new ArrayList<>();
         for (LedgerLine sum : sumsByProgram.values()) {
             if (getRate(sum.getProgram()).getIsPremisesSource()) {
@@ -92,12 +109,15 @@ public final class HomeMeasurements {
 
     /** Concatenated messages parse as one, with all elements of their repeated field. */
     private void addRow(LedgerLine.Builder row) {
-        rowsByBucket.computeIfAbsent(PaymentLedger.computeBucket(row.getHomeId()), _ -> new ByteArrayOutputStream())
+        rowsByBucket
+                .computeIfAbsent(PaymentLedger.computeBucket(row.getHomeId()), _ -> new ByteArrayOutputStream())
                 .writeBytes(LineList.newBuilder().addLines(row).build().toByteArray());
     }
 
     private static LedgerLine addRows(LedgerLine first, LedgerLine second) {
         return (first.getParticipation() == Participation.PARTICIPATION_TREATED ? first : second)
-                .toBuilder().setMeasuredWh(first.getMeasuredWh() + second.getMeasuredWh()).build();
+                .toBuilder()
+                        .setMeasuredWh(first.getMeasuredWh() + second.getMeasuredWh())
+                        .build();
     }
 }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
+
 /** One credit for each home, program and account that took part in a season, at the rate of its first event. */
 public final class SeasonEntitlements implements Entitlements {
     private record SeasonEvent(Entitlements participants, Map<String, Long> centsByProgram) {}
@@ -19,7 +20,8 @@ public final class SeasonEntitlements implements Entitlements {
 
     /** Adds the next event in order of start, with those of its rates that belong to this season. */
     public void addEvent(Entitlements participants, List<Rate> rates) {
-        Map<String, Long> centsByProgram = rates.stream().filter(rate -> rate.getSeasonCents() > 0)
+        Map<String, Long> centsByProgram = rates.stream()
+                .filter(rate -> rate.getSeasonCents() > 0)
                 .collect(Collectors.toMap(Rate::getProgram, Rate::getSeasonCents));
         if (!centsByProgram.isEmpty()) {
             events.add(new SeasonEvent(participants, centsByProgram));
@@ -39,8 +41,13 @@ public final class SeasonEntitlements implements Entitlements {
             for (LedgerLine line : event.participants.listLines(bucket)) {
                 Long cents = event.centsByProgram.get(line.getProgram());
                 if (cents != null) {
-                    credits.add(line.toBuilder().clearMeasuredWh().clearCreditedWh().clearEnergyCents()
-                            .setParticipation(Participation.PARTICIPATION_SEASON).setCreditCents(cents).build());
+                    credits.add(line.toBuilder()
+                            .clearMeasuredWh()
+                            .clearCreditedWh()
+                            .clearEnergyCents()
+                            .setParticipation(Participation.PARTICIPATION_SEASON)
+                            .setCreditCents(cents)
+                            .build());
                 }
             }
         }

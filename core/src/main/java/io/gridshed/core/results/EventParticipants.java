@@ -1,8 +1,8 @@
 package io.gridshed.core.results;
 
-import static java.util.Objects.requireNonNullElse;
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
@@ -242,7 +242,9 @@ public final class EventParticipants {
                 hasShares ? intervalShares : null,
                 hasShares ? ownership.listSpans(member, timeline) : null,
                 hasShares ? findUnit(deviceIndex, previous) : null,
-                hasShares ? requireNonNullElse(previous == null ? null : previous.program(), record.getProgram()) : null);
+                hasShares
+                        ? requireNonNullElse(previous == null ? null : previous.program(), record.getProgram())
+                        : null);
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {

@@ -1,10 +1,10 @@
 package io.gridshed.core.results;
 
-import com.google.common.base.Strings;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.hash.HashCode;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.CurtailedSpan;
@@ -66,7 +66,8 @@ public final class RowCodec {
             "ramp_out_shed_wh",
             "interval_shares",
             "curtailed_spans",
-            "unit", "program");
+            "unit",
+            "program");
 
     /** The columns that can hold a negative number. */
     public static final Set<String> SIGNED_COLUMNS =
@@ -162,7 +163,8 @@ public final class RowCodec {
                         isVersion1 ? null : Integer.valueOf(addedField.next()),
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseShare) : null,
                         sharingField.hasNext() ? parseList(sharingField.next(), RowCodec::parseSpan) : null,
-                        sharingField.hasNext() ? parseUnit(sharingField.next()) : null, sharingField.hasNext() ? sharingField.next() : null),
+                        sharingField.hasNext() ? parseUnit(sharingField.next()) : null,
+                        sharingField.hasNext() ? sharingField.next() : null),
                 BaselineMethod.parseName(field.next()),
                 Long.parseLong(field.next()),
                 Long.parseLong(field.next()),

@@ -56,7 +56,8 @@ public record Participant(
                 0,
                 List.of(),
                 List.of(),
-                /* unit= */ null, /* program= */ "");
+                /* unit= */ null,
+                /* program= */ "");
     }
 
     public Participant withUnit(@Nullable UnitSpan newUnit) {
@@ -74,7 +75,8 @@ public record Participant(
                 handoverSeconds,
                 intervalShares,
                 curtailedSpans,
-                newUnit, program);
+                newUnit,
+                program);
     }
 
     public UnitSpan resolveUnit() {

@@ -118,6 +118,24 @@ class SealedStateTest {
                 .isFalse();
     }
 
+    @Test
+    void aCancelShowsNoScheduledHardEndOfARegionThatFinishedEarly() {
+        createEvent("E1", "first");
+        center.deliverEvents("north");
+        long finishMillis = center.nowMillis + 1000;
+        center.applyEntry(CenterEntry.newBuilder()
+                .setEventsFinished(EventsFinished.newBuilder()
+                        .setCell(CellIdentity.newBuilder().setRegion("north").setCellId("north-cell"))
+                        .setRegionTimeMillis(finishMillis)
+                        .addEventIds("E1")));
+        center.nowMillis += 5000;
+
+        Decision cancel = center.submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+
+        assertThat(EventTable.getHardEndMillis(cancel.getEvents(0))).isEqualTo(finishMillis);
+    }
+
     private Decision createEvent(String eventId, String requestId) {
         return center.submitRequest(OperatorRequest.newBuilder()
                 .setRequestId(requestId)

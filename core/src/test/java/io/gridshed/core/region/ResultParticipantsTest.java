@@ -381,7 +381,8 @@ class ResultParticipantsTest {
                 0,
                 /* intervalShares= */ null,
                 /* curtailedSpans= */ null,
-                /* unit= */ null, /* program= */ null);
+                /* unit= */ null,
+                /* program= */ null);
         for (int count = 0; count < 2; count++) {
             var row = new ResultRow(
                     participant,
