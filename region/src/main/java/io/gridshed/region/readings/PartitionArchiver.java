@@ -5,7 +5,6 @@ import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.region.readings.store.ArchivedSegments;
-import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.ReplicatedLog;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,22 +31,33 @@ final class PartitionArchiver {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionArchiver.class);
 
     private final ReplicatedLog log;
-    private final ReadingsStateMachine readings;
-    private final ReadingStore store;
+    private final StoredSeries series;
+    private final EntryEncoder entries;
     private final ArchivedSegments segments;
     private final Path stagingDirectory;
     private final Set<ArchivedPartition> damagedRecords = ConcurrentHashMap.newKeySet();
 
-    /** @param stagingDirectory on the file system of {@code store} */
+    /** Sets the commands of the log for one series. */
+    record EntryEncoder(
+            BiFunction<ReadingsEntry.Builder, ArchivedPartition.Builder, ReadingsEntry.Builder> setArchival,
+            BiFunction<ReadingsEntry.Builder, Long, ReadingsEntry.Builder> setRemoval) {
+        static final EntryEncoder DEVICES = new EntryEncoder(
+                ReadingsEntry.Builder::setArchivePartition, ReadingsEntry.Builder::setRemoveArchivedPartition);
+        static final EntryEncoder PREMISES = new EntryEncoder(
+                ReadingsEntry.Builder::setArchivePremisesPartition,
+                ReadingsEntry.Builder::setRemoveArchivedPremisesPartition);
+    }
+
+    /** @param stagingDirectory on the file system of the store */
     PartitionArchiver(
             ReplicatedLog log,
-            ReadingsStateMachine readings,
-            ReadingStore store,
+            StoredSeries series,
+            EntryEncoder entries,
             ArchivedSegments segments,
             Path stagingDirectory) {
         this.log = log;
-        this.readings = readings;
-        this.store = store;
+        this.series = series;
+        this.entries = entries;
         this.segments = segments;
         this.stagingDirectory = stagingDirectory;
     }
@@ -56,9 +67,9 @@ final class PartitionArchiver {
         ReadingGrid grid = segments.grid();
         try {
             deleteExpiredPartitions();
-            for (long partition : store.listPartitions()) {
+            for (long partition : series.store.listPartitions()) {
                 if (partition < grid.getPartition(grid.getInterval(beforeMillis))
-                        && !readings.isPartitionExpired(partition)
+                        && !series.changes.isExpired(partition)
                         && isWriter()) {
                     archivePartition(partition);
                 }
@@ -70,8 +81,7 @@ final class PartitionArchiver {
 
     /** Verifies the damaged records and one other. The time selects that one, so that restarts skip none. */
     void verifyPartitions(long nowMillis) {
-        List<ArchivedPartition> records =
-                isWriter() ? readings.getArchivedPartitions().listRecords() : List.of();
+        List<ArchivedPartition> records = isWriter() ? series.archivedPartitions.listRecords() : List.of();
         damagedRecords.retainAll(records);
         if (records.isEmpty()) {
             return;
@@ -83,7 +93,7 @@ final class PartitionArchiver {
                 segments.verifySegments(archived);
                 damagedRecords.remove(archived);
             } catch (DamagedArchiveException e) {
-                if (!readings.isPartitionExpired(archived.getPartition())) {
+                if (!series.changes.isExpired(archived.getPartition())) {
                     LOG.error("The only copy of partition={} is damaged: {}", archived.getPartition(), e.getMessage());
                     damagedRecords.add(archived);
                 }
@@ -98,19 +108,22 @@ final class PartitionArchiver {
     }
 
     private void archivePartition(long partition) throws IOException {
-        long precedingIndex = readings.getArchivedPartitions().getArchivedIndex(partition);
-        long lastIndex = readings.getPartitionChangeIndex(partition);
+        long precedingIndex = series.archivedPartitions.getArchivedIndex(partition);
+        long lastIndex = series.changes.getPartitionChangeIndex(partition);
         if (lastIndex <= precedingIndex) {
             return;
         }
         DurableFiles.deleteTree(stagingDirectory);
         try {
-            List<Path> files = store.linkSegments(partition, lastIndex, Files.createDirectories(stagingDirectory));
+            List<Path> files =
+                    series.store.linkSegments(partition, lastIndex, Files.createDirectories(stagingDirectory));
             if (!files.isEmpty()) {
-                appendEntry(ReadingsStateMachine.createEntry()
-                        .setArchivePartition(segments.uploadSegments(partition, files)
-                                .setPrecedingLogIndex(precedingIndex)
-                                .setLastLogIndex(lastIndex)));
+                appendEntry(entries.setArchival()
+                        .apply(
+                                ReadingsStateMachine.createEntry(),
+                                segments.uploadSegments(partition, files)
+                                        .setPrecedingLogIndex(precedingIndex)
+                                        .setLastLogIndex(lastIndex)));
             }
         } finally {
             DurableFiles.deleteTree(stagingDirectory);
@@ -118,12 +131,12 @@ final class PartitionArchiver {
     }
 
     private void deleteExpiredPartitions() throws IOException {
-        for (ArchivedPartition archived : readings.getArchivedPartitions().listRecords()) {
-            if (readings.isPartitionExpired(archived.getPartition()) && isWriter()) {
+        for (ArchivedPartition archived : series.archivedPartitions.listRecords()) {
+            if (series.changes.isExpired(archived.getPartition()) && isWriter()) {
                 // A restored cell must know of the expiry, and a superseded one must delete nothing.
                 log.awaitArchived(ArchiveScope.APPLIED_ENTRIES).join();
                 segments.deletePartition(archived.getPartition());
-                appendEntry(ReadingsStateMachine.createEntry().setRemoveArchivedPartition(archived.getPartition()));
+                appendEntry(entries.setRemoval().apply(ReadingsStateMachine.createEntry(), archived.getPartition()));
             }
         }
     }

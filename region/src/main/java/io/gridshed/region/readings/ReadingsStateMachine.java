@@ -1,43 +1,35 @@
 package io.gridshed.region.readings;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import com.github.luben.zstd.Zstd;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.format.StoredFormat;
-import io.gridshed.core.readings.ChangeIndex;
-import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.RetentionPins;
-import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.core.readings.proto.CorrectionEntry;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.EnergyRange;
+import io.gridshed.core.readings.proto.PremisesCommit;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.core.readings.proto.ReadingsSnapshot;
 import io.gridshed.core.readings.proto.UploadEntry;
-import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.region.readings.store.ArchivedSegments;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
 import io.gridshed.replication.StateMachine;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the readings log to the reading store and the result versions. */
@@ -50,35 +42,36 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
     private static final byte[] NO_RESULT = {};
 
     private final ReadingGrid grid;
-    private final ReadingStore store;
+    private final StoredSeries devices;
+    private final PremisesState premises;
     private final ResultState results;
     private final RetentionPins pins;
-    private final ChangeIndex changes;
-    private final BiConsumer<ReadingBlock, ArchivedPartition> archiveReader;
-    private final ArchivedPartitions archivedPartitions = new ArchivedPartitions();
+    private final Supplier<ArchivedSegments> archive;
     private final ReadingOutbox outbox = new ReadingOutbox();
     private final RegisterTable registers = new RegisterTable();
     private final Map<String, CorrectionRecord> correctionsByRequestId = new LinkedHashMap<>();
 
     public ReadingsStateMachine(ReadingGrid grid, ReadingStore store, ResultState results, RetentionPins pins) {
-        this(grid, store, results, pins, (_, archived) -> {
-            throw new IllegalStateException("partition=" + archived.getPartition() + " is in the archive");
+        this(grid, store, results, pins, () -> {
+            throw new IllegalStateException("This state machine cannot read archived partitions");
         });
     }
 
-    /** @param archiveReader see {@link io.gridshed.region.readings.store.ArchivedSegments#fillBlock} */
     ReadingsStateMachine(
             ReadingGrid grid,
             ReadingStore store,
             ResultState results,
             RetentionPins pins,
-            BiConsumer<ReadingBlock, ArchivedPartition> archiveReader) {
-        this.archiveReader = archiveReader;
+            Supplier<ArchivedSegments> archive) {
+        this.archive = archive;
         this.grid = grid;
-        this.store = store;
         this.results = results;
         this.pins = pins;
-        changes = new ChangeIndex(grid);
+        devices = new StoredSeries(grid, store);
+        ReadingGrid premisesGrid = PremisesGrid.createGrid(grid.getIntervalSeconds());
+        premises = new PremisesState(
+                new StoredSeries(premisesGrid, store.openPremisesStore(premisesGrid)),
+                () -> archive.get().getPremisesSegments());
     }
 
     public static ReadingsEntry.Builder createEntry() {
@@ -91,18 +84,26 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         ENTRY_FORMAT.checkVersion(entry.getFormatVersion());
         switch (entry.getCommandCase()) {
             case UPLOAD ->
-                storeBatch(new LoggedBatch(
+                devices.storeBatch(new LoggedBatch(
                         index,
                         false,
                         Zstd.decompress(entry.getUpload().getCompressedChunks().toByteArray()),
                         getPlausibleRanges(entry.getUpload())));
             case CORRECTION -> applyCorrection(index, entry.getCorrection());
             case EXPIRE_BEFORE_MILLIS -> {
-                store.deletePartitions(changes.expirePartitions(entry.getExpireBeforeMillis(), pins));
+                devices.expirePartitions(entry.getExpireBeforeMillis(), pins);
+                premises.series.expirePartitions(entry.getExpireBeforeMillis(), pins);
                 outbox.expireBatches(entry.getExpireBeforeMillis());
             }
-            case ARCHIVE_PARTITION -> archivePartition(index, entry.getArchivePartition());
-            case REMOVE_ARCHIVED_PARTITION -> archivedPartitions.removePartition(entry.getRemoveArchivedPartition());
+            case ARCHIVE_PARTITION -> devices.archivePartition(index, entry.getArchivePartition());
+            case REMOVE_ARCHIVED_PARTITION ->
+                devices.archivedPartitions.removePartition(entry.getRemoveArchivedPartition());
+            case STAGE_PREMISES -> premises.stageBatch(index, entry.getStagePremises());
+            case COMMIT_PREMISES -> commitPremises(index, entry.getCommitPremises());
+            case ARCHIVE_PREMISES_PARTITION ->
+                premises.series.archivePartition(index, entry.getArchivePremisesPartition());
+            case REMOVE_ARCHIVED_PREMISES_PARTITION ->
+                premises.series.archivedPartitions.removePartition(entry.getRemoveArchivedPremisesPartition());
             case ADD_TO_OUTBOX ->
                 outbox.addBatch(
                         entry.getAddToOutbox().toBuilder().setLogIndex(index).build());
@@ -124,16 +125,17 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 .setFormatVersion(SNAPSHOT_VERSION)
                 .setIntervalSeconds(grid.getIntervalSeconds())
                 .addAllCorrections(listCorrections())
-                .addAllArchivedPartitions(archivedPartitions.listRecords())
                 .addAllOutboxBatches(outbox.listBatches());
-        changes.writeTo(state);
-        Snapshot storeSnapshot = store.captureSnapshot();
+        devices.captureState(state);
+        Snapshot premisesSnapshot = premises.captureSnapshot(state.getPremisesBuilder());
+        Snapshot storeSnapshot = devices.store.captureSnapshot();
         Snapshot resultsSnapshot = results.captureSnapshot();
         RegisterTable capturedRegisters = registers.copyTable();
         return directory -> {
             state.clearRegisters().addAllRegisters(capturedRegisters.listRegisters());
             Files.write(directory.resolve(STATE_FILE), state.build().toByteArray());
             storeSnapshot.writeTo(Files.createDirectory(directory.resolve(STORE_DIRECTORY)));
+            premisesSnapshot.writeTo(directory);
             resultsSnapshot.writeTo(Files.createDirectory(directory.resolve(RESULTS_DIRECTORY)));
         };
     }
@@ -150,18 +152,15 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                             SNAPSHOT_VERSION,
                             grid.getIntervalSeconds()));
         }
-        // Expiry becomes visible before the files go, and result versions only after their readings.
-        changes.restoreState(state);
-        archivedPartitions.restoreRecords(state.getArchivedPartitionsList());
         registers.restoreRegisters(state.getRegistersList());
         outbox.restoreBatches(state.getOutboxBatchesList());
         synchronized (correctionsByRequestId) {
             correctionsByRequestId.clear();
             state.getCorrectionsList().forEach(record -> correctionsByRequestId.put(record.getRequestId(), record));
         }
-        // A snapshot from another node lacks its empty directories.
-        store.restoreSnapshot(Files.createDirectories(directory.resolve(STORE_DIRECTORY)));
-        store.deleteArchivedSegments(archivedPartitions::getArchivedIndex);
+        devices.restoreSnapshot(state, directory.resolve(STORE_DIRECTORY));
+        premises.restoreSnapshot(state.getPremises(), directory);
+        // Result versions become visible only after their readings.
         results.restoreSnapshot(Files.createDirectories(directory.resolve(RESULTS_DIRECTORY)));
     }
 
@@ -172,37 +171,24 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
 
     @Override
     public ReadingBlock readBlock(ReadingQuery query) {
-        ReadingBlock block;
-        long changeCount;
-        // A partition that moves to the archive during a read may be missing from its block.
-        do {
-            changeCount = archivedPartitions.getChangeCount();
-            block = ReadingBlock.readBlock(query, grid.getIntervalSeconds(), this::fillBlock);
-        } while (changeCount != archivedPartitions.getChangeCount());
+        ReadingBlock block = devices.runRead(() -> ReadingBlock.readBlock(query, getIntervalSeconds(), filled -> {
+            devices.listArchivedRecords(filled.getQuery())
+                    .forEach(archived -> archive.get().fillBlock(filled, archived));
+            devices.store.fillBlock(filled, devices.archivedPartitions::getArchivedIndex);
+        }));
         // Checking afterwards also covers a deletion during the read.
-        changes.checkRetained(query.startMillis(), query.endMillis());
+        devices.changes.checkRetained(query.startMillis(), query.endMillis());
         return block;
     }
 
-    private void fillBlock(ReadingBlock block) {
-        archivedPartitions
-                .listRecords(
-                        grid.getPartition(grid.getInterval(block.getQuery().startMillis())),
-                        grid.getPartition(grid.getInterval(block.getQuery().endMillis() - 1)))
-                .stream()
-                .filter(archived -> !changes.isExpired(archived.getPartition()))
-                .forEach(archived -> archiveReader.accept(block, archived));
-        store.fillBlock(block, archivedPartitions::getArchivedIndex);
-    }
-
     @Override
-    public void runBatch(RoaringBitmap devices, Runnable reads) {
-        store.runBatch(devices, reads);
+    public void runBatch(RoaringBitmap deviceIndexes, Runnable reads) {
+        devices.store.runBatch(deviceIndexes, reads);
     }
 
     @Override
     public long getLastChangeIndex(long startMillis, long endMillis) {
-        return changes.getLastChangeIndex(startMillis, endMillis);
+        return devices.changes.getLastChangeIndex(startMillis, endMillis);
     }
 
     /** Returns whether a published result keeps the partition that contains {@code timeMillis}. */
@@ -213,16 +199,12 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 grid.getStartMillis(grid.getFirstInterval(partition + 1)));
     }
 
-    boolean isPartitionExpired(long partition) {
-        return changes.isExpired(partition);
+    StoredSeries getDeviceSeries() {
+        return devices;
     }
 
-    long getPartitionChangeIndex(long partition) {
-        return changes.getPartitionChangeIndex(partition);
-    }
-
-    ArchivedPartitions getArchivedPartitions() {
-        return archivedPartitions;
+    PremisesState getPremises() {
+        return premises;
     }
 
     public ReadingOutbox getOutbox() {
@@ -242,6 +224,32 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
         }
     }
 
+    /** A repeated request must not undo a later correction. */
+    private void applyCorrection(long index, CorrectionEntry correction) {
+        if (!hasCorrection(correction.getRecord().getRequestId())) {
+            recordCorrection(index, correction.getRecord());
+            devices.storeBatch(
+                    new LoggedBatch(index, true, correction.getPackedChunks().toByteArray(), Map.of()));
+        }
+    }
+
+    private void commitPremises(long index, PremisesCommit commit) {
+        if (commit.hasCorrection() && hasCorrection(commit.getCorrection().getRequestId())) {
+            return;
+        }
+        if (premises.getImports().commitImport(index, commit.getImportId(), commit.getBatchCount())
+                && commit.hasCorrection()) {
+            recordCorrection(index, commit.getCorrection());
+        }
+    }
+
+    private void recordCorrection(long index, CorrectionRecord record) {
+        synchronized (correctionsByRequestId) {
+            correctionsByRequestId.put(
+                    record.getRequestId(), record.toBuilder().setLogIndex(index).build());
+        }
+    }
+
     private static Map<Integer, EnergyRange> getPlausibleRanges(UploadEntry upload) {
         Map<Integer, EnergyRange> ranges = new HashMap<>(upload.getPlausibleRangesMap());
         upload.getLimitWattHoursMap()
@@ -252,50 +260,5 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                                 .setMaximumWattHours(limit)
                                 .build()));
         return Map.copyOf(ranges);
-    }
-
-    private void archivePartition(long index, ArchivedPartition archived) {
-        long partition = archived.getPartition();
-        if (archived.getPrecedingLogIndex() == archivedPartitions.getArchivedIndex(partition)
-                && archived.getLastLogIndex() == getPartitionChangeIndex(partition)) {
-            store.flushReadings();
-            // Replicas have other segments, but none of this partition has a later entry than this one.
-            archivedPartitions.addRecord(
-                    archived.toBuilder().setLastLogIndex(index).build());
-            store.deleteArchivedSegments(archivedPartitions::getArchivedIndex);
-        }
-    }
-
-    private void applyCorrection(long index, CorrectionEntry correction) {
-        CorrectionRecord record =
-                correction.getRecord().toBuilder().setLogIndex(index).build();
-        synchronized (correctionsByRequestId) {
-            // A repeated request must not undo a later correction.
-            if (correctionsByRequestId.putIfAbsent(record.getRequestId(), record) != null) {
-                return;
-            }
-        }
-        storeBatch(new LoggedBatch(index, true, correction.getPackedChunks().toByteArray(), Map.of()));
-    }
-
-    private void storeBatch(LoggedBatch batch) {
-        RangeSet<Long> intervals = TreeRangeSet.create();
-        // The chunks of an entry cover few distinct ranges, and a lookup in a primitive set is much cheaper.
-        LongSet addedRanges = new LongOpenHashSet();
-        var cursor = new ReadingCursor();
-        ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
-            cursor.openChunk(bytes, offset, length);
-            long firstInterval = grid.getInterval(cursor.getFirstIntervalStartMillis());
-            checkArgument(
-                    grid.isAligned(cursor.getFirstIntervalStartMillis(), cursor.getIntervalSeconds()),
-                    "The log has readings of intervalSeconds=%s, but reading_interval_s=%s",
-                    cursor.getIntervalSeconds(),
-                    grid.getIntervalSeconds());
-            if (addedRanges.add(firstInterval << Short.SIZE | cursor.getReadingCount())) {
-                intervals.add(Range.closedOpen(firstInterval, firstInterval + cursor.getReadingCount()));
-            }
-        });
-        store.addBatch(batch);
-        changes.recordChange(batch.logIndex(), intervals);
     }
 }

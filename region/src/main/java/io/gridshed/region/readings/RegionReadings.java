@@ -3,6 +3,7 @@ package io.gridshed.region.readings;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.archive.ObjectStore;
 import io.gridshed.core.observation.RegionObservations;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingOutbox;
 import io.gridshed.core.readings.ReadingSink;
@@ -22,6 +23,7 @@ import io.gridshed.server.task.TaskRunner;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -36,7 +38,7 @@ public final class RegionReadings implements AutoCloseable {
     private final ControlPlane control;
     private final ReadingStore store;
     private final ObjectStore archiveStore;
-    private final PartitionArchiver archiver;
+    private final List<PartitionArchiver> archivers;
     private final ReadingsStateMachine stateMachine;
     private final ReplicatedLog log;
     private final UploadPipeline uploads;
@@ -71,16 +73,30 @@ public final class RegionReadings implements AutoCloseable {
                         context.secrets().readArchiveSecrets(context.node().site()),
                         context.node().site()),
                 grid);
-        stateMachine = new ReadingsStateMachine(grid, store, results, pins, segments::fillBlock);
+        stateMachine = new ReadingsStateMachine(grid, store, results, pins, () -> segments);
         log = storage.startLog().apply(stateMachine);
-        archiver = new PartitionArchiver(
-                log,
-                stateMachine,
-                store,
-                segments,
-                context.dataDirectory().resolve("archive-staging").resolve("partitions"));
+        Path stagingDirectory =
+                context.dataDirectory().resolve("archive-staging").resolve("partitions");
+        archivers = List.of(
+                new PartitionArchiver(
+                        log,
+                        stateMachine.getDeviceSeries(),
+                        PartitionArchiver.EntryEncoder.DEVICES,
+                        segments,
+                        stagingDirectory),
+                new PartitionArchiver(
+                        log,
+                        stateMachine.getPremises().series,
+                        PartitionArchiver.EntryEncoder.PREMISES,
+                        segments.getPremisesSegments(),
+                        stagingDirectory));
         context.metrics()
-                .gauge("gridshed.archive.damaged.partitions", archiver, PartitionArchiver::countDamagedPartitions);
+                .gauge(
+                        "gridshed.archive.damaged.partitions",
+                        archivers,
+                        all -> all.stream()
+                                .mapToInt(PartitionArchiver::countDamagedPartitions)
+                                .sum());
         meters = new MeterMonitor(control, stateMachine, observations, context.timeSource());
         loads = new LoadHistoryCommitter(
                 control,
@@ -119,7 +135,7 @@ public final class RegionReadings implements AutoCloseable {
         readings.tasks.repeatTask(
                 "readings-verification",
                 PartitionArchiver.VERIFICATION_PERIOD,
-                () -> readings.archiver.verifyPartitions(control.getRegionTimeMillis()));
+                () -> readings.archivers.forEach(archiver -> archiver.verifyPartitions(control.getRegionTimeMillis())));
         readings.storeReaders.repeatTask("meter-survey", MeterMonitor.POLL_PERIOD, readings::surveyMeters);
         return readings;
     }
@@ -136,6 +152,10 @@ public final class RegionReadings implements AutoCloseable {
         return stateMachine;
     }
 
+    public PremisesSource getPremisesSource() {
+        return stateMachine.getPremises();
+    }
+
     /** Returns the readings log, for status, leadership and membership, and for the entries of results. */
     public ReplicatedLog getLog() {
         return log;
@@ -145,6 +165,7 @@ public final class RegionReadings implements AutoCloseable {
     public List<BindableService> createServices() {
         return List.of(
                 new ReadingFileService(control, uploads.validator(), uploads.localSink(), log, stateMachine),
+                new PremisesService(control::isClockValid, uploads.validator(), log, stateMachine),
                 meters,
                 new ForwardedReadingService(control, uploads.localSink(), log),
                 new UploadRelayService(log, stateMachine.getOutbox()));
@@ -179,7 +200,8 @@ public final class RegionReadings implements AutoCloseable {
 
     private void archivePartitions() {
         if (log.getStatus().isLeader() && control.isClockConfirmed()) {
-            archiver.archivePartitions(uploads.validator().getRetentionStartMillis());
+            archivers.forEach(
+                    archiver -> archiver.archivePartitions(uploads.validator().getRetentionStartMillis()));
         }
     }
 

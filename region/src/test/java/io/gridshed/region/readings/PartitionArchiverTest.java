@@ -79,7 +79,8 @@ class PartitionArchiverTest {
                         .isEqualTo(readValues(reference, cut));
             }
         }
-        assertThat(replica.readings.getArchivedPartitions().listRecords()).hasSizeGreaterThan(10);
+        assertThat(replica.readings.getDeviceSeries().archivedPartitions.listRecords())
+                .hasSizeGreaterThan(10);
     }
 
     @Test
@@ -112,7 +113,13 @@ class PartitionArchiverTest {
                 .log
                 .appendEntry(ReadingsStateMachine.createEntry()
                         .setArchivePartition(
-                                leader.readings.getArchivedPartitions().listRecords().getFirst().toBuilder()
+                                leader
+                                        .readings
+                                        .getDeviceSeries()
+                                        .archivedPartitions
+                                        .listRecords()
+                                        .getFirst()
+                                        .toBuilder()
                                         .setLastLogIndex(cut - 1))
                         .build()
                         .toByteArray())
@@ -176,7 +183,8 @@ class PartitionArchiverTest {
                 .singleElement()
                 .asString()
                 .contains("/" + GRID.getPartition(GRID.getInterval(pinnedMillis)) + "/");
-        assertThat(replica.readings.getArchivedPartitions().listRecords()).hasSize(1);
+        assertThat(replica.readings.getDeviceSeries().archivedPartitions.listRecords())
+                .hasSize(1);
     }
 
     /** Each replica has another backup secret, as after a rotation. */
@@ -195,7 +203,7 @@ class PartitionArchiverTest {
                 store,
                 new LastEntryStateMachine(),
                 (start, end) -> start <= pinnedMillis && pinnedMillis < end,
-                segments::fillBlock);
+                () -> segments);
         InMemoryLog log = snapshotSource == null
                 ? new InMemoryLog(readings)
                 : snapshotSource.log.restoreInto(readings, Files.createTempDirectory(directory, "snapshot"));
@@ -203,7 +211,12 @@ class PartitionArchiverTest {
                 store,
                 readings,
                 log,
-                new PartitionArchiver(log, readings, store, segments, directory.resolve("staging")));
+                new PartitionArchiver(
+                        log,
+                        readings.getDeviceSeries(),
+                        PartitionArchiver.EntryEncoder.DEVICES,
+                        segments,
+                        directory.resolve("staging")));
     }
 
     private static void archiveAllPartitions(Replica replica) {

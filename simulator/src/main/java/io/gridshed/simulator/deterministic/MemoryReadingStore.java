@@ -6,10 +6,12 @@ import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.region.readings.store.LoggedBatch;
 import io.gridshed.region.readings.store.ReadingStore;
+import io.gridshed.region.readings.store.RunConsumer;
 import io.gridshed.replication.StateMachine;
 import io.gridshed.simulator.deterministic.model.ReadingModel;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** Keeps every logged upload, in place of the segment store. {@link ReadingBlock} deduplicates them, as in production. */
 final class MemoryReadingStore implements ReadingStore {
@@ -29,10 +33,14 @@ final class MemoryReadingStore implements ReadingStore {
 
     private final List<LoggedBatch> batches = new ArrayList<>();
     private final RunObserver observer;
-    private final ReadingModel model;
+    private final Consumer<ReadingCursor> commitListener;
 
     MemoryReadingStore(RunObserver observer, ReadingModel model) {
-        this.model = model;
+        this(observer, cursor -> model.addCommit(cursor.getIntervalStartMillis(), cursor.getEnergyWattHours()));
+    }
+
+    private MemoryReadingStore(RunObserver observer, Consumer<ReadingCursor> commitListener) {
+        this.commitListener = commitListener;
         this.observer = observer;
     }
 
@@ -46,7 +54,7 @@ final class MemoryReadingStore implements ReadingStore {
         var cursor = new ReadingCursor();
         ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (_, bytes, offset, length) -> {
             for (cursor.openChunk(bytes, offset, length); cursor.advanceReading(); ) {
-                model.addCommit(cursor.getIntervalStartMillis(), cursor.getEnergyWattHours());
+                commitListener.accept(cursor);
             }
         });
     }
@@ -81,6 +89,33 @@ final class MemoryReadingStore implements ReadingStore {
                 }
             });
         }
+    }
+
+    @Override
+    public void scanRuns(ReadingQuery query, LongUnaryOperator getArchivedIndex, RunConsumer consumer) {
+        var cursor = new ReadingCursor();
+        for (LoggedBatch batch : batches) {
+            ReadingBatch.forEachChunk(ByteBuffer.wrap(batch.packedChunks()), (deviceIndex, bytes, offset, length) -> {
+                cursor.openChunk(bytes, offset, length);
+                while (query.containsDevice(deviceIndex) && cursor.advanceReading()) {
+                    long interval = cursor.getIntervalStartMillis() / 1000 / cursor.getIntervalSeconds();
+                    int[] wattHours = {cursor.getEnergyWattHours()};
+                    consumer.acceptRun(
+                            deviceIndex,
+                            batch.logIndex(),
+                            interval,
+                            wattHours,
+                            1,
+                            cursor.getEpoch(),
+                            cursor.getIndex());
+                }
+            });
+        }
+    }
+
+    @Override
+    public ReadingStore openPremisesStore(ReadingGrid premisesGrid) {
+        return new MemoryReadingStore(observer, _ -> {});
     }
 
     @Override

@@ -28,6 +28,11 @@ final class ReadingRun {
     long appliedEpoch;
     long appliedIndex;
 
+    void passTo(RunConsumer consumer) {
+        consumer.acceptRun(
+                deviceIndex, logIndex, firstInterval, energyWattHours, readingCount, appliedEpoch, appliedIndex);
+    }
+
     /** Returns the row that the reading at {@code runOffset} repeats, with offsets from {@code originInterval}. */
     LongRow createLongRow(int runOffset, long originInterval) {
         return new LongRow(

@@ -1,6 +1,8 @@
 package io.gridshed.region.readings.store;
 
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.replication.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +27,12 @@ public interface ReadingStore extends AutoCloseable {
     default void fillBlock(ReadingBlock block, LongUnaryOperator getArchivedIndex) {
         fillBlock(block);
     }
+
+    /** Passes the runs of the queried devices to {@code consumer}, in log order for each device. It may add runs outside the range or index. */
+    void scanRuns(ReadingQuery query, LongUnaryOperator getArchivedIndex, RunConsumer consumer);
+
+    /** Returns a second, empty store of the same kind, which closes with this one. */
+    ReadingStore openPremisesStore(ReadingGrid premisesGrid);
 
     /** Returns the partitions that have files, in order. A store without files archives nothing. Any thread may call it. */
     default List<Long> listPartitions() {

@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -66,6 +67,7 @@ public final class SegmentStore implements ReadingStore {
     private final ReadWriteLock viewLock = new ReentrantReadWriteLock();
 
     private final Queue<CompletableFuture<Void>> pendingFlushes = new ArrayDeque<>();
+    private final List<SegmentStore> nestedStores = new CopyOnWriteArrayList<>();
     private Memtable activeMemtable;
     private int checkpointCount;
     private volatile View view;
@@ -102,6 +104,7 @@ public final class SegmentStore implements ReadingStore {
 
     /** Call this once, after the log's replay: the replay waits for flushes, and a priority cannot be raised again. */
     public void lowerFlushPriority() {
+        nestedStores.forEach(SegmentStore::lowerFlushPriority);
         flushThread.execute(() -> ThreadPriorities.lowerCurrentThread(FLUSH_NICE_INCREMENT));
     }
 
@@ -123,12 +126,31 @@ public final class SegmentStore implements ReadingStore {
 
     @Override
     public void fillBlock(ReadingBlock block, LongUnaryOperator getArchivedIndex) {
-        ReadingQuery query = block.getQuery();
+        long firstInterval = grid.getInterval(block.getQuery().startMillis());
+        scanView(block.getQuery(), getArchivedIndex, run -> addToBlock(block, firstInterval, run));
+    }
+
+    @Override
+    public void scanRuns(ReadingQuery query, LongUnaryOperator getArchivedIndex, RunConsumer consumer) {
+        scanView(query, getArchivedIndex, run -> run.passTo(consumer));
+    }
+
+    @Override
+    public ReadingStore openPremisesStore(ReadingGrid premisesGrid) {
+        try {
+            nestedStores.add(
+                    new SegmentStore(directory.resolve("premises"), premisesGrid, memtableBytes, fatalErrorHandler));
+            return nestedStores.getLast();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void scanView(ReadingQuery query, LongUnaryOperator getArchivedIndex, Consumer<ReadingRun> consumer) {
         long firstInterval = grid.getInterval(query.startMillis());
-        long endInterval = firstInterval + block.getIntervalCount();
+        long endInterval = grid.getInterval(query.endMillis());
         BlockExtracts extracts = batchExtracts;
         boolean isInBatch = extracts.coversQuery(query);
-        Consumer<ReadingRun> consumer = run -> addToBlock(block, firstInterval, run);
         viewLock.readLock().lock();
         try (var decompressor = new ZstdDecompressCtx()) {
             View current = view;
@@ -260,8 +282,9 @@ public final class SegmentStore implements ReadingStore {
     /** Returns the size of all segments. */
     public long getDiskBytes() {
         return view.segmentsByPartition().values().stream()
-                .mapToLong(Segment::getSizeBytes)
-                .sum();
+                        .mapToLong(Segment::getSizeBytes)
+                        .sum()
+                + nestedStores.stream().mapToLong(SegmentStore::getDiskBytes).sum();
     }
 
     public int getSegmentCount() {
@@ -275,6 +298,7 @@ public final class SegmentStore implements ReadingStore {
             return;
         }
         isClosed = true;
+        nestedStores.forEach(SegmentStore::close);
         for (ExecutorService executor : List.of(flushThread, compactionThread)) {
             executor.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);

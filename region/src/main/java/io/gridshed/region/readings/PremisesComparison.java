@@ -1,0 +1,257 @@
+package io.gridshed.region.readings;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.premises.MeterTable;
+import io.gridshed.core.premises.SeriesValues;
+import io.gridshed.core.premises.SeriesValues.Effect;
+import io.gridshed.core.premises.ValueStatus;
+import io.gridshed.core.premises.proto.MeterReadings;
+import io.gridshed.core.premises.proto.PremisesBatch;
+import io.gridshed.core.premises.proto.SeriesChunk;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.server.readings.proto.PremisesBatchReply;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Classifies the readings of one batch against the stored ones, and leaves out those that are rejected or can never count. */
+final class PremisesComparison {
+    private static final int MAX_PROBLEM_COUNT = 20;
+    /** The meters of one read times its intervals. */
+    private static final int MAX_CELL_COUNT = 100_000;
+
+    private final PremisesView view;
+    private final MeterTable meters;
+    private final ReadingGrid grid;
+    private final PremisesBatch batch;
+    private final TimeCheck timeCheck;
+    private final PremisesBatch.Builder reducedBatch;
+    private final PremisesBatchReply.Builder reply = PremisesBatchReply.newBuilder();
+    private final ReadingCursor cursor = new ReadingCursor();
+    private final ReadingChunk.Builder retainedValues;
+
+    @FunctionalInterface
+    interface TimeCheck {
+        /** Returns why a reading from {@code startMillis} to {@code endMillis} cannot be stored, or null if it can. */
+        @Nullable
+        String findRejection(long startMillis, long endMillis);
+    }
+
+    /** @param position in the batch */
+    private record Extent(int position, int meterIndex, long firstInterval, long endInterval) {}
+
+    /** @param view includes the earlier batches of the same import */
+    PremisesComparison(PremisesView view, PremisesBatch batch, TimeCheck timeCheck) {
+        this.view = view;
+        this.batch = batch;
+        this.timeCheck = timeCheck;
+        meters = view.tables().meters();
+        grid = view.series().grid;
+        retainedValues = new ReadingChunk.Builder(grid.getIntervalSeconds());
+        reducedBatch = batch.toBuilder();
+    }
+
+    /** Returns the batch to store. It must have each meter once. */
+    PremisesBatch compareBatch() {
+        List<Extent> group = new ArrayList<>();
+        long firstInterval = Integer.MAX_VALUE;
+        long endInterval = 0;
+        // In this order, the meters of one block of the store share a read.
+        for (Extent extent : IntStream.range(0, batch.getMetersCount())
+                .mapToObj(this::measureExtent)
+                .filter(measured -> measured.endInterval() > 0)
+                .sorted(Comparator.comparingInt(Extent::meterIndex))
+                .toList()) {
+            long intervalCount =
+                    Math.max(endInterval, extent.endInterval()) - Math.min(firstInterval, extent.firstInterval());
+            if (intervalCount * group.size() > MAX_CELL_COUNT) {
+                compareGroup(group, firstInterval, endInterval);
+                group.clear();
+            }
+            firstInterval = group.isEmpty() ? extent.firstInterval() : Math.min(firstInterval, extent.firstInterval());
+            endInterval = group.isEmpty() ? extent.endInterval() : Math.max(endInterval, extent.endInterval());
+            group.add(extent);
+        }
+        if (!group.isEmpty()) {
+            compareGroup(group, firstInterval, endInterval);
+        }
+        return reducedBatch.build();
+    }
+
+    PremisesBatchReply getReply() {
+        return reply.build();
+    }
+
+    /** Removes the meter's rejected readings, and returns the range of the others. */
+    private Extent measureExtent(int position) {
+        MeterReadings meter = batch.getMeters(position);
+        List<SeriesChunk> chunks = new ArrayList<>();
+        meter.getChunksList().forEach(chunk -> addStorableParts(meter, chunk, chunks));
+        reducedBatch.setMeters(position, meter.toBuilder().clearChunks().addAllChunks(chunks));
+        long firstInterval = Integer.MAX_VALUE;
+        long endInterval = 0;
+        for (SeriesChunk chunk : chunks) {
+            long startInterval = openChunk(chunk);
+            firstInterval = Math.min(firstInterval, startInterval);
+            endInterval = Math.max(endInterval, startInterval + cursor.getReadingCount());
+        }
+        return new Extent(position, meters.findMeterIndex(meter.getMeterId()), firstInterval, endInterval);
+    }
+
+    private void addStorableParts(MeterReadings meter, SeriesChunk chunk, List<SeriesChunk> parts) {
+        long firstInterval = openChunk(chunk);
+        if (timeCheck.findRejection(
+                        grid.getStartMillis(firstInterval),
+                        grid.getStartMillis(firstInterval + cursor.getReadingCount()))
+                == null) {
+            parts.add(chunk);
+            return;
+        }
+        String rejection = null;
+        long readingEndMillis = 0;
+        while (cursor.advanceReading()) {
+            long startMillis = cursor.getIntervalStartMillis();
+            if (startMillis >= readingEndMillis) {
+                readingEndMillis =
+                        startMillis + grid.getStartMillis(ValueStatus.getIntervalCount((int) cursor.getIndex()));
+                String previousRejection = rejection;
+                rejection = timeCheck.findRejection(startMillis, readingEndMillis);
+                if (rejection != null && isReported(meter)) {
+                    reply.setRejectedCount(reply.getRejectedCount() + 1);
+                    if (previousRejection == null || reply.getProblemsCount() == 0) {
+                        addProblem(meter, chunk, startMillis, rejection);
+                    }
+                }
+            }
+            while (rejection == null
+                    && !retainedValues.tryAdd(
+                            startMillis, cursor.getEnergyWattHours(), 0, cursor.getEpoch(), cursor.getIndex())) {
+                finishPart(chunk, parts);
+            }
+        }
+        finishPart(chunk, parts);
+    }
+
+    private void finishPart(SeriesChunk chunk, List<SeriesChunk> parts) {
+        if (retainedValues.getReadingCount() > 0) {
+            parts.add(chunk.toBuilder()
+                    .setChunk(ByteString.copyFrom(retainedValues.build().getEncoded()))
+                    .build());
+        }
+    }
+
+    private void compareGroup(List<Extent> group, long firstInterval, long endInterval) {
+        // A daily file follows all that is stored, and needs no read.
+        var overlappingSeries = new RoaringBitmap();
+        for (Extent extent : group) {
+            getSeriesIndexes(extent)
+                    .values()
+                    .intStream()
+                    .filter(seriesIndex -> meters.getEndInterval(seriesIndex) > extent.firstInterval())
+                    .forEach(overlappingSeries::add);
+        }
+        Int2ObjectMap<SeriesValues> stored =
+                view.readSeries(overlappingSeries, firstInterval, (int) (endInterval - firstInterval));
+        for (Extent extent : group) {
+            MeterReadings meter = reducedBatch.getMeters(extent.position());
+            Int2IntMap seriesIndexes = getSeriesIndexes(extent);
+            Map<Integer, SeriesValues> valuesByCode = new HashMap<>();
+            MeterReadings.Builder reduced = meter.toBuilder().clearChunks();
+            for (SeriesChunk chunk : meter.getChunksList()) {
+                SeriesValues values = valuesByCode.computeIfAbsent(
+                        chunk.getSeriesCode(),
+                        code -> requireNonNullElseGet(
+                                stored.get(seriesIndexes.getOrDefault(code.intValue(), -1)),
+                                () -> new SeriesValues(extent.firstInterval(), (int)
+                                        (extent.endInterval() - extent.firstInterval()))));
+                if (compareChunk(meter, chunk, values)) {
+                    reduced.addChunks(chunk);
+                }
+            }
+            reducedBatch.setMeters(extent.position(), reduced);
+        }
+    }
+
+    /** Returns whether any value counts. One that does not count now never will. */
+    private boolean compareChunk(MeterReadings meter, SeriesChunk chunk, SeriesValues values) {
+        boolean hasEffect = false;
+        boolean hasConflict = false;
+        long readingStart = openChunk(chunk);
+        Effect effect = Effect.REPEATED;
+        for (long interval = readingStart; cursor.advanceReading(); interval++) {
+            int status = (int) cursor.getIndex();
+            long rank = SeriesValues.computeRank(
+                    status, cursor.getEpoch(), batch.getIsCorrection(), SeriesValues.PENDING_COMMIT_INDEX);
+            Effect partEffect = values.addValue(
+                    interval, cursor.getEnergyWattHours(), status, rank, SeriesValues.PENDING_COMMIT_INDEX);
+            hasEffect |= partEffect == Effect.COUNTED || partEffect == Effect.REVISED;
+            effect = Comparators.max(effect, partEffect);
+            if (interval + 1 == readingStart + ValueStatus.getIntervalCount(status)) {
+                if (isReported(meter)) {
+                    countEffect(effect);
+                    if (effect == Effect.CONFLICTED && !hasConflict) {
+                        hasConflict = true;
+                        addProblem(
+                                meter,
+                                chunk,
+                                grid.getStartMillis(readingStart),
+                                "already has another value of the same revision");
+                    }
+                }
+                readingStart = interval + 1;
+                effect = Effect.REPEATED;
+            }
+        }
+        return hasEffect;
+    }
+
+    private void countEffect(Effect effect) {
+        switch (effect) {
+            case REPEATED -> reply.setRepeatedCount(reply.getRepeatedCount() + 1);
+            case CONFLICTED -> reply.setConflictCount(reply.getConflictCount() + 1);
+            case COUNTED -> reply.setCountedCount(reply.getCountedCount() + 1);
+            case REVISED ->
+                reply.setCountedCount(reply.getCountedCount() + 1).setRevisedCount(reply.getRevisedCount() + 1);
+        }
+    }
+
+    /** Returns whether the report counts the reading at the cursor. */
+    private boolean isReported(MeterReadings meter) {
+        return !meter.getIsCopy() && ValueStatus.getQuality((int) cursor.getIndex()) != ValueStatus.MISSING;
+    }
+
+    private void addProblem(MeterReadings meter, SeriesChunk chunk, long startMillis, String predicate) {
+        if (reply.getProblemsCount() < MAX_PROBLEM_COUNT) {
+            reply.addProblems("from line %d: the interval of meter_id=%s at %s %s"
+                    .formatted(
+                            chunk.getLineNumber(), meter.getMeterId(), Instant.ofEpochMilli(startMillis), predicate));
+        }
+    }
+
+    private Int2IntMap getSeriesIndexes(Extent extent) {
+        return extent.meterIndex() == DeviceIdTable.NOT_FOUND
+                ? new Int2IntArrayMap()
+                : meters.getSeriesIndexes(extent.meterIndex());
+    }
+
+    /** Returns the chunk's first interval. */
+    private long openChunk(SeriesChunk chunk) {
+        byte[] bytes = chunk.getChunk().toByteArray();
+        return grid.getInterval(cursor.openChunk(bytes, 0, bytes.length).getFirstIntervalStartMillis());
+    }
+}

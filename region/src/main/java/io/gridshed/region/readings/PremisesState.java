@@ -1,0 +1,153 @@
+package io.gridshed.region.readings;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.premises.ImportTable;
+import io.gridshed.core.premises.MeterTable;
+import io.gridshed.core.premises.PremisesSource;
+import io.gridshed.core.premises.SeriesValues;
+import io.gridshed.core.premises.proto.MeterReadings;
+import io.gridshed.core.premises.proto.PremisesBatch;
+import io.gridshed.core.premises.proto.PremisesImport;
+import io.gridshed.core.premises.proto.PremisesSnapshotPart;
+import io.gridshed.core.premises.proto.SeriesChunk;
+import io.gridshed.core.readings.ReadingBatch;
+import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.readings.proto.ReadingsSnapshot;
+import io.gridshed.protocol.message.ReadingCursor;
+import io.gridshed.region.readings.store.ArchivedSegments;
+import io.gridshed.region.readings.store.LoggedBatch;
+import io.gridshed.replication.MessageFiles;
+import io.gridshed.replication.StateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The premises meters, as a part of the readings log's state. A series takes the place of a device in the store. */
+final class PremisesState implements PremisesSource {
+    private static final String STORE_DIRECTORY = "premises-store";
+    private static final String TABLES_FILE = "premises-meters.pb";
+
+    final StoredSeries series;
+    private final Supplier<ArchivedSegments> archive;
+    private volatile Tables tables;
+
+    record Tables(MeterTable meters, ImportTable imports) {}
+
+    PremisesState(StoredSeries series, Supplier<ArchivedSegments> archive) {
+        this.series = series;
+        this.archive = archive;
+        tables = new Tables(new MeterTable(), new ImportTable(series.grid, List.of()));
+    }
+
+    @Override
+    public int getIntervalSeconds() {
+        return series.grid.getIntervalSeconds();
+    }
+
+    @Override
+    public ReadingSource createHomeSource(int intervalSeconds, IntFunction<String> getHomeId) {
+        return new HomeReadingSource(this, intervalSeconds, getHomeId);
+    }
+
+    ImportTable getImports() {
+        return tables.imports();
+    }
+
+    /** @param pendingImportId an import whose staged batches the view has too, or the empty string */
+    PremisesView createView(long readingsIndex, String pendingImportId, boolean isCorrection) {
+        Tables current = tables;
+        int pendingNumber = current.imports().findNumber(pendingImportId);
+        var pendingCommit = new ImportTable.Commit(SeriesValues.PENDING_COMMIT_INDEX, isCorrection);
+        return new PremisesView(
+                series,
+                archive,
+                current,
+                readingsIndex,
+                number -> number >= 0 && number == pendingNumber
+                        ? pendingCommit
+                        : current.imports().findCommit(number, readingsIndex));
+    }
+
+    PremisesView createView(long readingsIndex) {
+        return createView(readingsIndex, "", /* isCorrection= */ false);
+    }
+
+    void stageBatch(long logIndex, PremisesBatch batch) {
+        ImportTable imports = tables.imports();
+        if (!imports.addBatch(logIndex, batch)) {
+            return;
+        }
+        int number = imports.findNumber(batch.getImportId());
+        IntPredicate isVisible = other -> other == number || imports.findCommit(other, logIndex) != null;
+        var chunks = new ReadingBatch();
+        var cursor = new ReadingCursor();
+        RangeSet<Long> changedIntervals = TreeRangeSet.create();
+        for (MeterReadings meter : batch.getMetersList()) {
+            if (tables.meters().changesHomes(meter, isVisible)) {
+                changedIntervals.add(Range.closedOpen(0L, (long) Integer.MAX_VALUE));
+            }
+            int meterIndex = tables.meters().addMeter(meter, series.grid, number, isVisible);
+            for (SeriesChunk chunk : meter.getChunksList()) {
+                byte[] bytes = chunk.getChunk().toByteArray();
+                cursor.openChunk(bytes, 0, bytes.length);
+                long endInterval =
+                        series.grid.getInterval(cursor.getFirstIntervalStartMillis()) + cursor.getReadingCount();
+                chunks.addChunk(
+                        tables.meters().extendSeries(meterIndex, chunk.getSeriesCode(), endInterval),
+                        bytes,
+                        0,
+                        bytes.length);
+            }
+        }
+        if (!chunks.isEmpty()) {
+            // The store would drop any other value that equals an earlier one, whose import may never commit.
+            changedIntervals.addAll(series.storeBatch(
+                    new LoggedBatch(logIndex, /* isCorrection= */ true, chunks.toByteArray(), Map.of())));
+        }
+        imports.addIntervals(batch.getImportId(), changedIntervals);
+    }
+
+    StateMachine.Snapshot captureSnapshot(ReadingsSnapshot.Builder state) {
+        series.captureState(state);
+        StateMachine.Snapshot storeSnapshot = series.store.captureSnapshot();
+        Stream<PremisesSnapshotPart> parts = Stream.concat(
+                tables.imports().listImports().stream()
+                        .map(stored -> PremisesSnapshotPart.newBuilder()
+                                .setPremisesImport(stored)
+                                .build()),
+                tables.meters().captureParts());
+        return directory -> {
+            storeSnapshot.writeTo(Files.createDirectory(directory.resolve(STORE_DIRECTORY)));
+            MessageFiles.writeMessages(directory.resolve(TABLES_FILE), parts);
+        };
+    }
+
+    void restoreSnapshot(ReadingsSnapshot state, Path directory) throws IOException {
+        var meters = new MeterTable();
+        List<PremisesImport> imports = new ArrayList<>();
+        if (Files.exists(directory.resolve(TABLES_FILE))) {
+            MessageFiles.readMessages(
+                    directory.resolve(TABLES_FILE),
+                    PremisesSnapshotPart.parser(),
+                    parts -> parts.forEachRemaining(part -> {
+                        if (part.hasPremisesImport()) {
+                            imports.add(part.getPremisesImport());
+                        } else {
+                            meters.restorePart(part);
+                        }
+                    }));
+        }
+        // A commit becomes visible only after its readings.
+        series.restoreSnapshot(state, directory.resolve(STORE_DIRECTORY));
+        tables = new Tables(meters, new ImportTable(series.grid, imports));
+    }
+}
