@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps identifiers to dense indexes and back, in about 16 bytes per identifier plus its UTF-8 bytes.
+ * Maps identifiers to dense indexes and back, in about 12 bytes per identifier plus its UTF-8 bytes.
  *
  * <p>Indexes are assigned from 0 in order of addition and are never reused, so the first {@code n} identifiers never
  * change: a snapshot needs only {@link #getCount}. One thread adds; any thread reads without locks.
@@ -213,14 +213,14 @@ public final class DeviceIdTable {
 
     /** Replaces the slots with a table that has room for another identifier. */
     void rebuildSlots() {
-        var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(2 * (count + 1)));
+        var newSlots = new AtomicIntegerArray(IntMath.ceilingPowerOfTwo(Math.max(16, count + count / 3 + 2)));
         forEachBlock(count, (firstIndex, endIndex) -> insertConcurrently(newSlots, firstIndex, endIndex));
         slots = newSlots;
     }
 
-    /** Doubles the table when it is half full. The last additions before that share the work, so that no entry stalls its log. */
+    /** Doubles the table when it is three quarters full. The last additions before that share the work, so that no entry stalls its log. */
     private void growSlots() {
-        int freeCount = slots.length() / 2 - count;
+        int freeCount = slots.length() / 4 * 3 - count;
         if (freeCount > count / MOVES_PER_ADDITION) {
             return;
         }

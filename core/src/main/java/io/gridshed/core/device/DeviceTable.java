@@ -106,6 +106,11 @@ public final class DeviceTable {
         return columns[field.ordinal()].getValue(deviceIndex);
     }
 
+    /** Returns a new bitmap of the {@code devices} whose {@code field} is not 0, or of the others. */
+    public RoaringBitmap filterByFlag(DeviceField field, RoaringBitmap devices, boolean isSet) {
+        return columns[field.ordinal()].filterIndexes(devices, !isSet);
+    }
+
     public void setValue(DeviceField field, int deviceIndex, int value) {
         LabelIndex labelIndex = labelIndexes.get(field);
         if (labelIndex != null && getValue(field, deviceIndex) != value) {

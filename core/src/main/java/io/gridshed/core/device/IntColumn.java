@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A growable {@code int} array in which every element is 0 until it is set.
@@ -57,6 +60,42 @@ public final class IntColumn {
             copyPage(pageIndex, valueBytes);
         }
         writeElement(pages[pageIndex], index & (PAGE_SIZE - 1), value);
+        if ((index & (PAGE_SIZE - 1)) == PAGE_SIZE - 1) {
+            shareEqualPage(pageIndex);
+        }
+    }
+
+    /** Returns a new bitmap of the {@code indexes} whose value is 0, or of the others. */
+    public RoaringBitmap filterIndexes(RoaringBitmap indexes, boolean isZero) {
+        var passed = new RoaringBitmap();
+        if (pages.length == 0 && !isZero) {
+            return passed;
+        }
+        var batch = new int[Math.min(PAGE_SIZE, indexes.getCardinality())];
+        for (BatchIterator iterator = indexes.getBatchIterator(); iterator.hasNext(); ) {
+            passed.addN(batch, 0, filterBatch(pages, batch, iterator.nextBatch(batch), isZero));
+        }
+        return passed;
+    }
+
+    private static int filterBatch(Object[] pages, int[] batch, int count, boolean isZero) {
+        int passedCount = 0;
+        for (int position = 0; position < count; position++) {
+            int index = batch[position];
+            Object page = index >>> PAGE_SHIFT < pages.length ? pages[index >>> PAGE_SHIFT] : ZERO_PAGE;
+            if ((readElement(page, index & (PAGE_SIZE - 1)) == 0) == isZero) {
+                batch[passedCount++] = index;
+            }
+        }
+        return passedCount;
+    }
+
+    /** A column in which all devices have one value thus takes one page, which stays in the processor's cache. */
+    private void shareEqualPage(int pageIndex) {
+        if (pageIndex > 0 && Objects.deepEquals(pages[pageIndex - 1], pages[pageIndex])) {
+            replacePage(pageIndex, pages[pageIndex - 1]);
+            writablePages.clear(pageIndex - 1, pageIndex + 1);
+        }
     }
 
     /** Returns an independent copy. Only the writing thread may call this. */
@@ -101,6 +140,7 @@ public final class IntColumn {
             default -> source.asIntBuffer().get((int[]) page);
         }
         replacePage(firstIndex >>> PAGE_SHIFT, page);
+        shareEqualPage(firstIndex >>> PAGE_SHIFT);
     }
 
     private void copyPage(int pageIndex, int minElementBytes) {

@@ -37,6 +37,11 @@ public final class OwnershipTable {
                 : OwnershipPeriods.createFirstPeriod(firstRegion);
     }
 
+    /** Returns a new bitmap of the {@code devices} that have ever been released. Any thread may call this. */
+    public RoaringBitmap filterListedDevices(RoaringBitmap devices) {
+        return listIds.filterIndexes(devices, /* isZero= */ false);
+    }
+
     /** Ends the period of {@code region}, the device's last owner, unless it has an end. */
     public void closePeriod(int deviceIndex, String region, long endMillis) {
         putCopy(deviceIndex, getPeriods(deviceIndex, region).withEnd(endMillis));

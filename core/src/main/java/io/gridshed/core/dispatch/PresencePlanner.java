@@ -129,7 +129,11 @@ public final class PresencePlanner {
             staleCount += Math.max(staleness.registryCount(), staleness.setCount());
             if (staleness.registryCount() > TOLERATED_STALE_COUNT
                     || state.getCandidateTable().getCellBlock(blockIndex).isEmpty()) {
-                entry.addReindexedBlocks(blockIndex);
+                staleness
+                        .patch()
+                        .ifPresentOrElse(
+                                patch -> entry.addEventBlocks(blockIndex).addBlockPatches(patch),
+                                () -> entry.addReindexedBlocks(blockIndex));
             } else if (staleness.setCount() > TOLERATED_EVENT_CHANGE_COUNT) {
                 entry.addEventBlocks(blockIndex);
             }

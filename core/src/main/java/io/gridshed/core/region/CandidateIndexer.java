@@ -13,6 +13,7 @@ import io.gridshed.core.selection.Holdout;
 import io.gridshed.core.selection.SurveyCells;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -32,9 +33,9 @@ final class CandidateIndexer {
     CandidateIndexer(RegionData data, int blockIndex, long timeMillis, boolean shouldScanRegistry) {
         this.blockIndex = blockIndex;
         firstDeviceIndex = blockIndex * BLOCK_SIZE;
-        var useCounts = new int[Math.min(BLOCK_SIZE, data.registry.getDeviceCount() - firstDeviceIndex)];
-        range = RoaringBitmap.bitmapOfRange(firstDeviceIndex, (long) firstDeviceIndex + useCounts.length);
-        data.events.getUnfinishedEvents().forEach(tracked -> addEvent(tracked, useCounts));
+        range = RoaringBitmap.bitmapOfRange(
+                firstDeviceIndex, Math.min(firstDeviceIndex + BLOCK_SIZE, data.registry.getDeviceCount()));
+        data.events.getUnfinishedEvents().forEach(this::addEvent);
         if (!shouldScanRegistry) {
             sets.eligible()
                     .or(RoaringBitmap.and(
@@ -42,6 +43,11 @@ final class CandidateIndexer {
             cells = data.candidates.getTable().getCellBlock(blockIndex);
             rankKeys = data.candidates.getTable().getRankKeyBlock(blockIndex);
             return;
+        }
+        var useCounts = new int[range.getCardinality()];
+        for (TrackedEvent tracked : data.events.getUnfinishedEvents()) {
+            RoaringBitmap.and(range, tracked.event().periods().devices())
+                    .forEach((int deviceIndex) -> useCounts[deviceIndex - firstDeviceIndex]++);
         }
         var eligibility = new Eligibility(data, EventSpec.getDefaultInstance(), timeMillis);
         sets.eligible().or(eligibility.filterDevices(RoaringBitmap.andNot(range, sets.used())));
@@ -107,14 +113,15 @@ final class CandidateIndexer {
         }
         return new CandidateTable.Staleness(
                 stale.getCardinality() + otherCellCount,
-                table.sets().findDifferences(range, sets).getCardinality());
+                table.sets().findDifferences(range, sets).getCardinality(),
+                rankKeys.equals(table.getRankKeyBlock(blockIndex))
+                        ? BlockPatches.createPatch(blockIndex, table.getCellBlock(blockIndex), cells, stale)
+                        : Optional.empty());
     }
 
-    private void addEvent(TrackedEvent tracked, int[] useCounts) {
+    private void addEvent(TrackedEvent tracked) {
         RegionEvent event = tracked.event();
-        RoaringBitmap used = RoaringBitmap.and(range, event.periods().devices());
-        used.forEach((int deviceIndex) -> useCounts[deviceIndex - firstDeviceIndex]++);
-        sets.used().or(used);
+        sets.used().or(RoaringBitmap.and(range, event.periods().devices()));
         sets.assigned().or(RoaringBitmap.and(range, event.assignedDevices()));
         if (event.isRunning() && !event.selectedDevices().isEmpty()) {
             Holdout holdout = Holdout.fromDesign(event.design());

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.BlockPatch;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.PresenceEntry;
 import io.gridshed.core.region.proto.Rejection;
@@ -64,6 +65,12 @@ final class CandidateStore {
                     context.timeMillis(),
                     entry.getReindexedBlocksList().contains(blockIndex));
             cellBlocks[blockIndex] = indexer.getCells();
+            for (BlockPatch patch : entry.getBlockPatchesList()) {
+                if (patch.getBlockIndex() == blockIndex) {
+                    cellBlocks[blockIndex] = BlockPatches.shiftCells(cellBlocks[blockIndex], patch);
+                    indexer.getSets().eligible().xor(BlockPatches.getToggledDevices(patch));
+                }
+            }
             rankKeyBlocks[blockIndex] = indexer.getRankKeys();
             indexed = indexed.replaceRange(indexer.getRange(), indexer.getSets());
             range.or(indexer.getRange());

@@ -2,11 +2,14 @@ package io.gridshed.core.region;
 
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Program;
 import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -22,6 +25,7 @@ final class Eligibility {
     private final Int2ObjectMap<Program> programs;
     private final RoaringBitmap countedDevices;
     private final RoaringBitmap exhaustedDevices;
+    private final Map<String, Long> hardEndsMillis = new HashMap<>();
 
     Eligibility(RegionData data, EventSpec spec, long timeMillis) {
         this.data = data;
@@ -48,9 +52,24 @@ final class Eligibility {
         RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
         unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
         unrestricted.andNot(exhaustedDevices);
-        var rests = new RestRule(data, spec, timeMillis, unrestricted);
+        unrestricted.andNot(data.devices.filterByFlag(DeviceField.IS_OWNED, unrestricted, /* isSet= */ false));
+        unrestricted.andNot(
+                data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, unrestricted, /* isSet= */ true));
+        unrestricted.andNot(Bitmaps.filterBitmap(
+                data.devices.getOwnershipTable().filterListedDevices(unrestricted),
+                deviceIndex -> data.registry.getOwnershipStartMillis(deviceIndex) > timeMillis));
         // Most devices pass, and adding a device to a bitmap costs more than checking it.
-        unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isEligible(deviceIndex, rests)));
+        if (!spec.getScope().equals(EventScope.getDefaultInstance())) {
+            unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, scopeFilter.negate()));
+        }
+        var rests = new RestRule(data, spec, timeMillis, unrestricted);
+        if (!programs.isEmpty()) {
+            unrestricted.andNot(
+                    Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isWithinProgramLimits(deviceIndex, rests)));
+        }
+        if (hasOtherEvents) {
+            unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isObtainable(deviceIndex, rests)));
+        }
         return data.registry.getUnits().keepWholeUnits(unrestricted);
     }
 
@@ -73,15 +92,6 @@ final class Eligibility {
         return programs.get(data.devices.getValue(DeviceField.PROGRAM, deviceIndex));
     }
 
-    private boolean isEligible(int deviceIndex, RestRule rests) {
-        return data.registry.isOwned(deviceIndex)
-                && data.registry.getOwnershipStartMillis(deviceIndex) <= timeMillis
-                && data.devices.getValue(DeviceField.IS_OPTED_OUT_LOCALLY, deviceIndex) == 0
-                && scopeFilter.test(deviceIndex)
-                && (programs.isEmpty() || isWithinProgramLimits(deviceIndex, rests))
-                && (!hasOtherEvents || isObtainable(deviceIndex, rests));
-    }
-
     /** Returns whether no other event holds the device, or this one may take it from that event. */
     private boolean isObtainable(int deviceIndex, RestRule rests) {
         Shadow shadow = data.shadows.getShadow(deviceIndex);
@@ -98,7 +108,8 @@ final class Eligibility {
             return hasHigherPriority
                     || (isRestoring && EventPriorities.isEmergency(spec))
                     // The holder will have finished, and the rest counts from then.
-                    || holder.getHardEndMillis() + restMillis < timeMillis;
+                    || hardEndsMillis.computeIfAbsent(holder.getEventId(), _ -> holder.getHardEndMillis()) + restMillis
+                            < timeMillis;
         }
         long sendMillis =
                 Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);

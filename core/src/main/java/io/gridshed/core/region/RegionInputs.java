@@ -155,6 +155,10 @@ public final class RegionInputs {
     }
 
     private static void checkPresence(PresenceEntry entry) {
+        entry.getBlockPatchesList().forEach(patch -> {
+            Bitmaps.decodeBitmap(patch.getToggledDevices());
+            patch.getCellShiftsList().forEach(shift -> Bitmaps.decodeBitmap(shift.getOffsets()));
+        });
         Bitmaps.decodeBitmaps(List.of(
                 entry.getReportingDevices(),
                 entry.getSilentDevices(),

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
 import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.format.Bitmaps;
@@ -313,7 +314,10 @@ public final class RegionStateMachine implements RegionState {
 
     /** Returns a new bitmap. */
     public RoaringBitmap findOwnedDevices() {
-        return data.devices.findOwnedDevices(_ -> true);
+        DeviceTable devices = data.devices;
+        RoaringBitmap published = RoaringBitmap.bitmapOfRange(0, devices.getPublishedCount());
+        return RoaringBitmap.andNot(
+                published, devices.filterByFlag(DeviceField.IS_OWNED, published, /* isSet= */ false));
     }
 
     public RoaringBitmap getExemptDevices() {
@@ -325,7 +329,8 @@ public final class RegionStateMachine implements RegionState {
         RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
         optedOut.or(RoaringBitmap.and(devices, data.restrictions.findEndedOptOuts(eventId)));
         optedOut.or(Bitmaps.filterBitmap(
-                devices, deviceIndex -> isOptedOutLocally(deviceIndex) && registry.isOwned(deviceIndex)));
+                data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, devices, /* isSet= */ true),
+                registry::isOwned));
         return optedOut;
     }
 

@@ -3,6 +3,8 @@ package io.gridshed.core.selection;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.region.proto.BlockPatch;
+import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -31,8 +33,9 @@ public record CandidateTable(
      *
      * @param registryCount the cells, rank keys and eligibilities that differ
      * @param setCount the devices that differ in one of the {@link DeviceSets}
+     * @param patch corrects the cells and eligibilities, if the rank keys are current and it is small
      */
-    public record Staleness(int registryCount, int setCount) {}
+    public record Staleness(int registryCount, int setCount, Optional<BlockPatch> patch) {}
 
     /** Returns no bytes for a block that was never indexed. */
     public ByteString getCellBlock(int blockIndex) {

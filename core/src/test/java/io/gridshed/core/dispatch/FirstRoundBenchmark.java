@@ -38,7 +38,8 @@ public final class FirstRoundBenchmark {
         for (int enrolledCount = 0; enrolledCount < deviceCount; enrolledCount += BATCH_SIZE) {
             region.enrollDevices(
                     Math.min(BATCH_SIZE, deviceCount - enrolledCount),
-                    (device, _) -> device.setDeviceType(DEVICE_TYPES[random.nextInt(DEVICE_TYPES.length)])
+                    (device, deviceIndex) -> device.setHomeId("h" + deviceIndex * 5L / 8)
+                            .setDeviceType(DEVICE_TYPES[random.nextInt(DEVICE_TYPES.length)])
                             .setHomeId("h" + homeNumber.addAndGet(random.nextDouble(devicesPerHome) < 1 ? 1 : 0))
                             .setRatedWatts(random.nextInt(3000, 5000)));
         }
@@ -77,6 +78,12 @@ public final class FirstRoundBenchmark {
         finishStep("apply");
         region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
         finishStep("cancel");
+        region.getEvent(eventId)
+                .selectedDevices()
+                .forEach((int deviceIndex) -> region.reportPower(deviceIndex, PlannerFixture.RATED_WATTS));
+        stepStartNanos = System.nanoTime();
+        region.commitConfirmations();
+        finishStep("confirmations");
         System.out.printf(
                 "selected_count=%d listed_bytes=%d entry_bytes=%d%n",
                 region.getEvent(eventId).selectedDevices().getCardinality(),

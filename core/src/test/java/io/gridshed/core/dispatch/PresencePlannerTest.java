@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridshed.core.dispatch.proto.CellPower;
 import io.gridshed.core.dispatch.proto.PowerProfile;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.PresenceEntry;
+import io.gridshed.core.region.proto.RegistryChange;
+import io.gridshed.core.region.proto.Restriction;
+import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.selection.Presence;
 import java.util.List;
 import java.util.Optional;
@@ -109,6 +113,31 @@ class PresencePlannerTest {
         region.enrollDevices(100, 1);
         assertThat(planner.planReindexing(region.nowMillis).orElseThrow().getReindexedBlocksList())
                 .containsExactly(1);
+    }
+
+    @Test
+    void patchesTheUsageOfAFinishedEventWithoutAScanOnEachNode() {
+        region.enrollDevices(70_000, (device, index) -> device.setHomeId("h" + index * 5 / 8));
+        region.advanceRound(70_000);
+        EventSpec.Builder spec = region.createSpec("E1", 20_000, 10);
+        region.dispatchEvent(spec);
+        region.deliverSpec(spec.setRevision(2).setIsCancelled(true));
+        region.applyChange(RegistryChange.newBuilder()
+                .setAddRestriction(Restriction.newBuilder()
+                        .setRestrictionId("r")
+                        .setKind(RestrictionKind.RESTRICTION_KIND_EXEMPTION)
+                        .addDeviceIds("d69999")));
+
+        PresenceEntry entry = planner.planReindexing(region.nowMillis).orElseThrow();
+        region.applyPresence(entry);
+
+        assertThat(entry.getReindexedBlocksList()).isEmpty();
+        assertThat(entry.getBlockPatchesList())
+                .hasSize(2)
+                .allSatisfy(patch -> assertThat(region.state
+                                .compareCandidateBlock(patch.getBlockIndex(), region.nowMillis)
+                                .registryCount())
+                        .isZero());
     }
 
     @Test
