@@ -118,7 +118,7 @@ public final class CenterNode {
         routes.addAll(new MeterService(context, replica, links).createRoutes(services.mappings()));
         routes.addAll(new CenterReadings(
                         context,
-                        () -> replica.readCurrentState(CenterState::getDirectory),
+                        () -> replica.readCurrentState(state -> state),
                         services.mappings(),
                         services.audit()::recordRequest)
                 .getRoutes());

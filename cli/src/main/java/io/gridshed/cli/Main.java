@@ -1,6 +1,5 @@
 package io.gridshed.cli;
 
-import io.gridshed.cli.payments.PaymentCommand;
 import io.gridshed.cli.audit.AuditCommand;
 import io.gridshed.cli.backup.ArchiveCommand;
 import io.gridshed.cli.backup.BackupCommand;
@@ -27,6 +26,7 @@ import io.gridshed.cli.history.HistoryCommand;
 import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
+import io.gridshed.cli.payments.PaymentCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.MeterCommand;
 import io.gridshed.cli.readings.ReadingsCommand;

@@ -14,7 +14,9 @@ import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.readings.ReadingFileReport;
+import io.gridshed.client.readings.ReadingFormat;
 import io.gridshed.client.readings.ReadingRows;
+import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.readings.ReadingGrid;
@@ -35,41 +37,41 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes for readings and meters. A file is checked whole before any of it is stored. */
 public final class CenterReadings {
-    private static final long MAX_FILE_BYTES = 16L << 30;
+    private static final long MAX_FILE_BYTES = 64L << 30;
     private static final int MAX_REASON_LENGTH = 500;
     private static final int MAX_CONCURRENT_FILE_COUNT = 4;
 
     private final NodeContext context;
-    private final Supplier<DeviceDirectory> currentDirectory;
+    private final Supplier<CenterState> currentState;
     private final MappingService mappings;
     private final RequestAuditor audit;
     private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILE_COUNT);
 
-    /** @param currentDirectory returns the directory after a read barrier */
+    /** @param currentState returns the state after a read barrier. Only its parts that need no lock are read. */
     public CenterReadings(
-            NodeContext context,
-            Supplier<DeviceDirectory> currentDirectory,
-            MappingService mappings,
-            RequestAuditor audit) {
+            NodeContext context, Supplier<CenterState> currentState, MappingService mappings, RequestAuditor audit) {
         this.mappings = mappings;
         this.context = context;
-        this.currentDirectory = currentDirectory;
+        this.currentState = currentState;
         this.audit = audit;
     }
 
     public List<Route> getRoutes() {
         var reports = new Route.Content(MediaTypes.JSON_LINES, ReadingFileReport.class);
         return List.of(
-                defineRoute(ReadingFileReport.IMPORT_PATH, "Import past readings from a CSV file")
+                defineRoute(ReadingFileReport.IMPORT_PATH, "Import past readings from a file")
                         .respondWith(reports, (request, output) -> acceptFile(request, null, output)),
-                defineRoute(ReadingFileReport.CORRECTION_PATH, "Replace readings with those of a CSV file")
+                defineRoute(ReadingFileReport.CORRECTION_PATH, "Replace readings with those of a file")
                         .addQueryParameter("reason", "Why the readings change. Required.")
                         .respondWith(reports, (request, output) -> acceptFile(request, getReason(request), output)),
+                new HomeSeriesRoute(context, currentState).createRoute(),
                 new FaultyMeterRoutes(context).createRoute());
     }
 
     private static Route.Builder defineRoute(String path, String summary) {
-        return FileUpload.defineRoute(path, Permission.WRITE_READINGS, summary, MAX_FILE_BYTES);
+        return FileUpload.defineRoute(path, Permission.WRITE_READINGS, summary, MAX_FILE_BYTES)
+                .addQueryParameter("format", "csv, the default, or for premises meters wide, espi, cmep or nem12.")
+                .addQueryParameter("meter_id", "The premises meter of a CSV or Green Button file that names none.");
     }
 
     /** @param reason null for an import */
@@ -79,7 +81,15 @@ public final class CenterReadings {
                     "This node is already processing " + MAX_CONCURRENT_FILE_COUNT + " readings files");
         }
         try (SeekableByteChannel batches = context.openTemporaryFile()) {
-            FileUpload upload = FileUpload.fromRequest(request, mappings);
+            FileUpload upload = FileUpload.fromRequest(
+                    request, mappings, request.findQueryParameter("meter_id").orElse(null));
+            ReadingFormat format = request.findQueryParameter("format")
+                    .map(ReadingFormat::parseFormat)
+                    .orElse(ReadingFormat.CSV);
+            if (format.hasPremisesMeters(upload.openBody(), upload.getOptions().mapping())) {
+                new PremisesImporter(context, currentState, audit).importFile(upload, format, reason, output);
+                return;
+            }
             String fileName = upload.getOptions().fileName();
             Caller caller = upload.getOptions().caller();
             ReadingFileParser.Options options = createOptions(reason != null);
@@ -93,7 +103,8 @@ public final class CenterReadings {
                     batch -> {
                         ReadingFileBatch.Builder complete = batch.toBuilder().setFileName(fileName);
                         if (reason != null) {
-                            complete.setCorrection(createCorrection(batch, caller, reason));
+                            complete.setCorrection(createCorrection(context, batch.toByteArray(), caller, reason)
+                                    .setReadingCount(batch.getReadingCount()));
                         }
                         return complete.build();
                     },
@@ -125,7 +136,7 @@ public final class CenterReadings {
     }
 
     private ReadingFileParser.Options createOptions(boolean isCorrection) {
-        DeviceDirectory directory = currentDirectory.get();
+        DeviceDirectory directory = currentState.get().getDirectory();
         return new ReadingFileParser.Options(
                 new ReadingGrid(context.config().readingIntervalS()), isCorrection, deviceId -> {
                     int index = directory.findDeviceIndex(deviceId);
@@ -136,10 +147,11 @@ public final class CenterReadings {
     }
 
     /** The identifier covers the content too, because the region keeps it after a restore of the center has freed the key. */
-    private CorrectionRecord createCorrection(ReadingFileBatch batch, Caller caller, String reason) {
+    static CorrectionRecord.Builder createCorrection(
+            NodeContext context, byte[] content, Caller caller, String reason) {
         String contentHash = Hashing.sha256()
                 .newHasher()
-                .putBytes(batch.toByteArray())
+                .putBytes(content)
                 .putString(reason, UTF_8)
                 .hash()
                 .toString();
@@ -147,9 +159,7 @@ public final class CenterReadings {
                 .setRequestId(caller.requestId() + "/" + contentHash)
                 .setPrincipal(caller.principal())
                 .setReason(reason)
-                .setTimeMillis(context.timeSource().getEpochMillis())
-                .setReadingCount(batch.getReadingCount())
-                .build();
+                .setTimeMillis(context.timeSource().getEpochMillis());
     }
 
     private static String getReason(Request request) {

@@ -101,7 +101,8 @@ final class ReadingFileDelivery {
                         summary.estimatedCount(),
                         summary.missingCount(),
                         summary.skippedCount(),
-                        summary.ignoredColumns())
+                        summary.ignoredColumns(),
+                        /* premises= */ null)
                 .writeLine(reportOutput);
     }
 

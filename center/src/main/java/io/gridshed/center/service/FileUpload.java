@@ -12,6 +12,7 @@ import io.gridshed.client.http.MediaTypes;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.DateTimeException;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileUpload {
     private final Options options;
     private final HashingInputStream body;
+    private final BufferedInputStream bufferedBody;
     private boolean isOpened;
     private @Nullable String fileHash;
 
@@ -40,6 +42,7 @@ public final class FileUpload {
     public FileUpload(Options options, InputStream body) {
         this.options = options;
         this.body = new HashingInputStream(Hashing.sha256(), body);
+        bufferedBody = new BufferedInputStream(this.body);
     }
 
     public static Route.Builder defineRoute(String path, Permission permission, String summary, long maxFileBytes) {
@@ -55,6 +58,11 @@ public final class FileUpload {
     }
 
     public static FileUpload fromRequest(Request request, MappingService mappings) {
+        return fromRequest(request, mappings, /* meterId= */ null);
+    }
+
+    /** @param meterId the meter of a file that names none */
+    public static FileUpload fromRequest(Request request, MappingService mappings, @Nullable String meterId) {
         Optional<ColumnMapping> inline = request.findQueryParameter("mapping").map(MappingService::parseMapping);
         Optional<ColumnMapping> saved =
                 request.findQueryParameter("mapping_name").map(mappings::getMapping);
@@ -75,10 +83,11 @@ public final class FileUpload {
                 Caller.fromRequest(request),
                 request.findQueryParameter("file_name").orElse("request body"),
                 request.getBooleanQueryParameter("dry_run"),
-                mapping,
+                meterId == null ? mapping : mapping.withConstant("meter_id", meterId),
                 request.findIntegerQueryParameter("expected_row_count", 1, Long.MAX_VALUE)
                         .orElse(null),
-                arguments);
+                Stream.concat(arguments.stream(), Stream.ofNullable(meterId).map("meter_id="::concat))
+                        .toList());
         return new FileUpload(options, request.openBody());
     }
 
@@ -86,9 +95,14 @@ public final class FileUpload {
         return options;
     }
 
-    public CsvReader openReader(List<String> requiredColumns) throws IOException {
+    public BufferedInputStream openBody() {
         isOpened = true;
-        return CsvReader.openReader(body, options.fileName, requiredColumns, options.mapping, options.expectedRowCount);
+        return bufferedBody;
+    }
+
+    public CsvReader openReader(List<String> requiredColumns) throws IOException {
+        return CsvReader.openReader(
+                openBody(), options.fileName, requiredColumns, options.mapping, options.expectedRowCount);
     }
 
     /** Returns the file's SHA-256. Call it instead of {@link #openReader}, or after the last row. */

@@ -2,6 +2,7 @@ package io.gridshed.center.service;
 
 import com.google.common.base.Strings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.readings.PremisesDelivery;
 import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.config.RegionConfig;
@@ -140,6 +141,8 @@ public final class MeterService {
                     parser.createReport(null, null, committedCount).writeLine(lifecycle.output());
                 }
             }
+            PremisesDelivery.deliverHomes(
+                    context, replica.readCurrentState(CenterState::getMeters), parser.getChangedMeterIds());
             replica.appendEntry(CenterEntry.newBuilder()
                     .setImportDevices(DeviceBatch.newBuilder()
                             .setCompletion(lifecycle.createCompletion(

@@ -1,18 +1,19 @@
 package io.gridshed.cli.device;
 
-import io.gridshed.client.operator.ApiRequest;
-import io.gridshed.client.operator.Outcome;
-import io.gridshed.client.payments.ProgramRate;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.Converters;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.operator.Outcome;
 import io.gridshed.client.operator.ProgramDefinition;
 import io.gridshed.client.operator.ProgramLimits;
+import io.gridshed.client.payments.ProgramRate;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,8 @@ import picocli.CommandLine.Parameters;
 public final class ProgramCommand {
     @Command(
             name = "set",
-            description = "Define a program, or change its limits and rates. An option that is left out keeps its value.")
+            description =
+                    "Define a program, or change its limits and rates. An option that is left out keeps its value.")
     static final class SetLimits extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "As in the program column of the device file.")
         private String name = "";
@@ -71,8 +73,12 @@ public final class ProgramCommand {
             ProgramRate rate = rateOptions.createRate(name, getTimes()).orElse(null);
             if (rate != null) {
                 boolean hasOnlyRate = !shouldClear && limits.equals(new ProgramLimits(null, null, null, null));
-                String rateKey = hasOnlyRate ? idempotencyKey : UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString();
-                OperationResponse response = client.sendChange(rateKey, ApiRequest.createRequest("POST", ProgramRate.PATH).withJson(rate));
+                String rateKey = hasOnlyRate
+                        ? idempotencyKey
+                        : UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString();
+                OperationResponse response = client.sendChange(
+                        rateKey,
+                        ApiRequest.createRequest("POST", ProgramRate.PATH).withJson(rate));
                 if (hasOnlyRate || response.outcome() != Outcome.ACKNOWLEDGED) {
                     return response;
                 }

@@ -14,25 +14,48 @@ final class RateOptions {
     @Option(names = "--usd-per-kwh", paramLabel = "USD", description = "The price of the verified shed.")
     private @Nullable BigDecimal usdPerKwh;
 
-    @Option(names = "--usd-per-event", paramLabel = "USD", description = "For each home that takes part, also as a control.")
+    @Option(
+            names = "--usd-per-event",
+            paramLabel = "USD",
+            description = "For each home that takes part, also as a control.")
     private @Nullable BigDecimal usdPerEvent;
 
-    @Option(names = "--usd-per-season", paramLabel = "USD", description = "For each home that takes part in any event of a season.")
+    @Option(
+            names = "--usd-per-season",
+            paramLabel = "USD",
+            description = "For each home that takes part in any event of a season.")
     private @Nullable BigDecimal usdPerSeason;
 
-    @Option(names = "--season", paramLabel = "NAME", description = "Names the season of --usd-per-season (initially, or if empty: the calendar year).")
+    @Option(
+            names = "--season",
+            paramLabel = "NAME",
+            description = "Names the season of --usd-per-season (initially, or if empty: the calendar year).")
     private @Nullable String season;
 
-    @Option(names = "--source", paramLabel = "devices|premises", description = "The meters that energy is paid from (initially devices).")
+    @Option(
+            names = "--source",
+            paramLabel = "devices|premises",
+            description = "The meters that energy is paid from (initially devices).")
     private ProgramRate.@Nullable Source source;
 
-    @Option(names = "--rates-from", paramLabel = "TIME", description = "The rates apply to events that start from this time (default: now).")
+    @Option(
+            names = "--rates-from",
+            paramLabel = "TIME",
+            description = "The rates apply to events that start from this time (default: now).")
     private @Nullable String from;
 
     /** Returns nothing if no option is set. */
     Optional<ProgramRate> createRate(String program, LocalTimes times) {
-        return Stream.of(usdPerKwh, usdPerEvent, usdPerSeason, season, source, from).allMatch(Objects::isNull)
+        return Stream.of(usdPerKwh, usdPerEvent, usdPerSeason, season, source, from)
+                        .allMatch(Objects::isNull)
                 ? Optional.empty()
-                : Optional.of(new ProgramRate(program, times.parseTime("--rates-from", from), usdPerKwh, usdPerEvent, usdPerSeason, season, source));
+                : Optional.of(new ProgramRate(
+                        program,
+                        times.parseTime("--rates-from", from),
+                        usdPerKwh,
+                        usdPerEvent,
+                        usdPerSeason,
+                        season,
+                        source));
     }
 }

@@ -19,12 +19,27 @@ abstract class ReadingFileCommand extends UploadCommand {
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "The time zone of times without a UTC offset.")
     private @Nullable ZoneId timeZone;
 
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv (default), or for premises meters wide, espi (Green Button XML), cmep or nem12.")
+    private @Nullable String format;
+
+    @Option(
+            names = "--meter",
+            paramLabel = "ID",
+            description = "The premises meter of a CSV or Green Button file that names none.")
+    private @Nullable String meterId;
+
     abstract ApiRequest createRequest();
 
     @Override
     protected final int runCommand(OperatorClient client) throws IOException {
         ReadingFileReport report = client.sendUpload(
-                createRequest().withQuery("time_zone", timeZone),
+                createRequest()
+                        .withQuery("time_zone", timeZone)
+                        .withQuery("format", format)
+                        .withQuery("meter_id", meterId),
                 ReadingFileReport.class,
                 progress -> printProgress(describeProgress(progress)));
         printResult(report, out -> printReport(report, out));
@@ -35,13 +50,20 @@ abstract class ReadingFileCommand extends UploadCommand {
     }
 
     private static void printReport(ReadingFileReport report, PrintWriter out) {
+        ReadingFileReport.PremisesTotals premises = report.premises();
         out.printf(
-                "Of %,d readings: %,d counted, %,d repeated, %,d conflicted, %,d impossible.%n",
+                "Of %,d readings: %,d counted, %,d repeated, %,d conflicted, %,d %s.%n",
                 report.readingCount(),
                 report.countedCount(),
                 report.repeatedCount(),
                 report.conflictCount(),
-                report.impossibleCount());
+                premises == null ? report.impossibleCount() : premises.rejectedCount(),
+                premises == null ? "impossible" : "rejected");
+        if (premises != null) {
+            out.printf(
+                    "The file has %,d Wh of import, %,d Wh of export and %,d Wh of net readings, and revises %,d values.%n",
+                    premises.importWh(), premises.exportWh(), premises.netWh(), premises.revisedCount());
+        }
         TextTable.ofFields()
                 .addField("Estimates among them", report.estimatedCount() == 0 ? null : report.estimatedCount())
                 .addField("Unowned rows", report.unownedCount() == 0 ? null : report.unownedCount())
@@ -52,7 +74,9 @@ abstract class ReadingFileCommand extends UploadCommand {
         report.problems().forEach(out::println);
         if (report.conflictCount() > 0) {
             out.println("The earlier value of a conflicting reading stays in effect; 'readings correct' replaces it."
-                    + " Rows per channel need a direction column, and must be in one file.");
+                    + (premises == null
+                            ? " Rows per channel need a direction column, and must be in one file."
+                            : " So does a higher revision."));
         }
         if (report.detail() != null) {
             out.println(report.detail());

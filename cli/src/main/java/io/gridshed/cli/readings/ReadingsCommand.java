@@ -8,11 +8,11 @@ import picocli.CommandLine.Option;
 /** The {@code readings} command group. */
 @Command(
         name = "readings",
-        description = "Import and correct meter readings.",
-        subcommands = {ReadingsCommand.Import.class, ReadingsCommand.Correct.class})
+        description = "Import, correct and show meter readings.",
+        subcommands = {ReadingsCommand.Import.class, ReadingsCommand.Correct.class, ShowReadingsCommand.class})
 public final class ReadingsCommand {
     private static final String COLUMNS =
-            "Columns: device_id, interval_start, interval_seconds, and energy_wh, energy_kwh or energy; optionally unit, quality, direction, multiplier.";
+            "Columns: device_id or meter_id, interval_start, interval_seconds, and energy_wh, energy_kwh or energy; optionally unit, quality, direction, multiplier.";
 
     @Command(
             name = "import",

@@ -42,7 +42,8 @@ public enum Role {
             Permission.READ_EXEMPTIONS,
             Permission.READ_EXEMPTION_REASONS,
             Permission.ADD_EXEMPTIONS,
-            Permission.IMPORT_EXEMPTIONS, Permission.READ_EARNINGS,
+            Permission.IMPORT_EXEMPTIONS,
+            Permission.READ_EARNINGS,
             Permission.READ_AUDIT_LOG),
     SETTLEMENT(
             Permission.READ_MONITORING,
@@ -50,7 +51,9 @@ public enum Role {
             Permission.READ_DEVICES,
             Permission.READ_DEVICE_POWER,
             Permission.READ_READINGS,
-            Permission.WRITE_READINGS, Permission.READ_EARNINGS, Permission.RUN_PAYMENTS,
+            Permission.WRITE_READINGS,
+            Permission.READ_EARNINGS,
+            Permission.RUN_PAYMENTS,
             Permission.REQUEST_RESULTS),
     ADMINISTRATOR(Permission.values());
 

@@ -12,6 +12,7 @@ import io.gridshed.client.operator.Checks;
 import io.gridshed.core.device.Spellings;
 import java.time.ZoneId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,12 @@ public record ColumnMapping(
                 format == null ? dateFormat : format,
                 zone == null ? timeZone : zone,
                 headerLine);
+    }
+
+    public ColumnMapping withConstant(String meaning, String value) {
+        Map<String, String> extended = new HashMap<>(constants);
+        extended.put(meaning, value);
+        return new ColumnMapping(columns, values, units, extended, identifiers, dateFormat, timeZone, headerLine);
     }
 
     public IdentifierRule getIdentifierRule(String meaning) {

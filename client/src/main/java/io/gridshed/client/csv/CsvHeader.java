@@ -157,7 +157,7 @@ final class CsvHeader {
     }
 
     /** Returns as much text as a header may have, and consumes only a byte-order mark. */
-    private static String peekPrefix(BufferedReader text) throws IOException {
+    static String peekPrefix(BufferedReader text) throws IOException {
         CharBuffer prefix = CharBuffer.allocate(1 << 16);
         text.mark(prefix.capacity() + 1);
         while (prefix.hasRemaining() && text.read(prefix) >= 0) {}

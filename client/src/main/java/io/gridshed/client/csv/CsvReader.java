@@ -139,6 +139,11 @@ public final class CsvReader implements Closeable {
         return new Column(meaning, indexes.isEmpty() ? getColumnCount() : indexes.getFirst());
     }
 
+    public boolean hasColumn(String meaning) {
+        return !header.listIndexes(meaning).isEmpty()
+                || getMapping().constants().containsKey(meaning);
+    }
+
     /** Returns every column that has {@code meaning}, or else its constant, if there is one. */
     public List<Column> listColumns(String meaning) {
         List<Integer> indexes = header.listIndexes(meaning);
@@ -229,6 +234,24 @@ public final class CsvReader implements Closeable {
         return new String(decimalMarks);
     }
 
+    /** Parses digits with at most one point. Returns NaN for other text. */
+    static double parsePlainNumber(String text, boolean acceptsPoint) {
+        long digits = 0;
+        int pointPosition = -1;
+        for (int position = 0; position < text.length(); position++) {
+            char character = text.charAt(position);
+            if (character >= '0' && character <= '9' && position < MAX_EXACT_DIGIT_COUNT) {
+                digits = 10 * digits + (character - '0');
+            } else if (character == '.' && acceptsPoint && pointPosition < 0 && position > 0) {
+                pointPosition = position;
+            } else {
+                return Double.NaN;
+            }
+        }
+        // Both operands are exact, so the quotient is the nearest double.
+        return (double) digits / (double) LongMath.pow(10, pointPosition < 0 ? 0 : text.length() - pointPosition - 1);
+    }
+
     private IntStream streamUnusedIndexes() {
         return IntStream.range(0, getColumnCount()).filter(index -> !usedIndexes.get(index));
     }
@@ -291,6 +314,19 @@ public final class CsvReader implements Closeable {
 
         public boolean isPresent() {
             return index < getColumnCount() || constant != null;
+        }
+
+        /** Keeps an undeclared column from being listed as ignored. */
+        public void markUsed() {
+            usedIndexes.set(index);
+        }
+
+        /** Returns a time, or the start of a date, in the zone and date format of the mapping. */
+        public Instant getPeriodStart() {
+            return parseCached(
+                    instantCache,
+                    text -> Timestamps.parseBound(
+                            text, getMapping().timeZone(), getMapping().dateFormat(), /* isEnd= */ false));
         }
 
         public boolean isEmpty() {
@@ -367,30 +403,11 @@ public final class CsvReader implements Closeable {
          */
         public double getDouble() {
             String text = getText();
-            double plain = parsePlainNumber(text);
+            double plain = parsePlainNumber(text, decimalMarks[index] == '.');
             if (!Double.isNaN(plain)) {
                 return plain;
             }
             return parseCached(numberCache, this::parseDouble);
-        }
-
-        /** Parses digits with at most one point, if earlier rows have settled on that mark. Returns NaN for other text. */
-        private double parsePlainNumber(String text) {
-            long digits = 0;
-            int pointPosition = -1;
-            for (int position = 0; position < text.length(); position++) {
-                char character = text.charAt(position);
-                if (character >= '0' && character <= '9' && position < MAX_EXACT_DIGIT_COUNT) {
-                    digits = 10 * digits + (character - '0');
-                } else if (character == '.' && decimalMarks[index] == '.' && pointPosition < 0 && position > 0) {
-                    pointPosition = position;
-                } else {
-                    return Double.NaN;
-                }
-            }
-            // Both operands are exact, so the quotient is the nearest double.
-            return (double) digits
-                    / (double) LongMath.pow(10, pointPosition < 0 ? 0 : text.length() - pointPosition - 1);
         }
 
         private double parseDouble(String text) {

@@ -75,7 +75,7 @@ public final class Timestamps {
     }
 
     /** A null {@code dateFormat} refuses a date whose order of day and month is ambiguous. */
-    static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
+    public static List<Instant> parseOccurrences(String text, @Nullable ZoneId zone, @Nullable DateFormat dateFormat) {
         if (dateFormat == null && hasAmbiguousDate(text)) {
             throw createDateOrderError();
         }
@@ -97,6 +97,11 @@ public final class Timestamps {
             throw new IllegalArgumentException(
                     "has no UTC offset; add one, as in 2026-07-01T17:00:00Z, or state the time zone, as in --time-zone America/Chicago");
         }
+        return listOccurrences(local, zone);
+    }
+
+    /** Returns the instants at which the clock of {@code zone} shows {@code local}, the earlier first. */
+    public static List<Instant> listOccurrences(LocalDateTime local, ZoneId zone) {
         return zone.getRules().getValidOffsets(local).stream()
                 .map(local::toInstant)
                 .toList();

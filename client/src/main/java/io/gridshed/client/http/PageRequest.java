@@ -1,9 +1,9 @@
 package io.gridshed.client.http;
 
-import java.util.function.Function;
 import io.gridshed.client.operator.Checks;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,11 @@ public record PageRequest(@Nullable String cursor, int limit) {
 
     /** Reads this page of a short list. The cursor is the number of elements that were read. */
     public <E, T> Page<T> readList(List<E> elements, Function<E, T> toItem) {
-        return readLog(elements.size(), /* isNewestFirst= */ false, (offset, count) -> elements.stream().skip(offset).limit(count).map(toItem).toList());
+        return readLog(
+                elements.size(),
+                /* isNewestFirst= */ false,
+                (offset, count) ->
+                        elements.stream().skip(offset).limit(count).map(toItem).toList());
     }
 
     /** Returns the cursor of a list that is ordered by number, or {@code firstPageValue} if there is no cursor. */

@@ -62,7 +62,9 @@ public final class Checks {
 
     public static void checkDecimal(String field, @Nullable BigDecimal value, double min, double max, int maxScale) {
         checkRange(field, value, min, max);
-        checkInput(value == null || value.stripTrailingZeros().scale() <= maxScale, "%s=%s has more than %d decimal places".formatted(field, value, maxScale));
+        checkInput(
+                value == null || value.stripTrailingZeros().scale() <= maxScale,
+                "%s=%s has more than %d decimal places".formatted(field, value, maxScale));
     }
 
     public static void checkTime(String field, @Nullable Instant value) {

@@ -3,6 +3,7 @@ package io.gridshed.client.payments;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A home's approved ledger lines, oldest run first. */
 public record HomeEarnings(String homeId, long totalCents, List<Earning> lines) {
     public static final String PATH = "/v1/homes/{home_id}/earnings";
@@ -13,7 +14,20 @@ public record HomeEarnings(String homeId, long totalCents, List<Earning> lines) 
      * @param participation {@code treated}, {@code control}, {@code season}, or {@code none} in a reversal
      * @param amountCents {@code energyCents} plus {@code creditCents}, less what earlier runs booked for the same account
      */
-    public record Earning(long run, Instant approvedAt, @Nullable String accountId, String program, @Nullable String eventId, @Nullable Instant eventStart,
-            @Nullable String season, String participation, long measuredWh, long creditedWh, long energyCents, long creditCents, long amountCents,
-            @Nullable EnergyPool pool, String explanation) {}
+    public record Earning(
+            long run,
+            Instant approvedAt,
+            @Nullable String accountId,
+            String program,
+            @Nullable String eventId,
+            @Nullable Instant eventStart,
+            @Nullable String season,
+            String participation,
+            long measuredWh,
+            long creditedWh,
+            long energyCents,
+            long creditCents,
+            long amountCents,
+            @Nullable EnergyPool pool,
+            String explanation) {}
 }

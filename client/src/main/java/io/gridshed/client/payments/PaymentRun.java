@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The differences between what the homes are owed and what the approved runs have booked.
  *
@@ -13,8 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param omissions the first 100 of {@code omissionCount} reasons for which something is not paid yet
  */
 public record PaymentRun(
-        long run, State state, Instant to, String requestedBy, Instant requestedAt, @Nullable String approvedBy, @Nullable Instant approvedAt,
-        int itemCount, long lineCount, long amountCents, long noAccountCents, int omissionCount, List<String> omissions) {
+        long run,
+        State state,
+        Instant to,
+        String requestedBy,
+        Instant requestedAt,
+        @Nullable String approvedBy,
+        @Nullable Instant approvedAt,
+        int itemCount,
+        long lineCount,
+        long amountCents,
+        long noAccountCents,
+        int omissionCount,
+        List<String> omissions) {
     public static final String LIST_PATH = "/v1/payment-runs";
     public static final String PATH = LIST_PATH + "/{run}";
     public static final String ITEMS_PATH = PATH + "/items";
@@ -23,10 +35,19 @@ public record PaymentRun(
     public static final String LINES_PATH = PATH + "/lines";
 
     /** Only an approved run counts. */
-    public enum State { RUNNING, READY, APPROVED, SUPERSEDED }
+    public enum State {
+        RUNNING,
+        READY,
+        APPROVED,
+        SUPERSEDED
+    }
 
     /** Returns text such as "-$1,234.50". */
     public static String formatCents(long cents) {
-        return String.format(Locale.US, "%s$%,.2f", cents < 0 ? "-" : "", BigDecimal.valueOf(cents, ProgramRate.CENT_SCALE).abs());
+        return String.format(
+                Locale.US,
+                "%s$%,.2f",
+                cents < 0 ? "-" : "",
+                BigDecimal.valueOf(cents, ProgramRate.CENT_SCALE).abs());
     }
 }

@@ -5,6 +5,7 @@ import io.gridshed.client.operator.Checks;
 import java.math.BigDecimal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a program pays for the events that start from {@code from} until its next rate. In a request, an absent field keeps the value
  * that is in force at that time.
@@ -29,7 +30,10 @@ public record ProgramRate(
     public static final int CENT_SCALE = 2;
 
     /** The meters whose result a program pays from. */
-    public enum Source { DEVICES, PREMISES }
+    public enum Source {
+        DEVICES,
+        PREMISES
+    }
 
     public ProgramRate {
         Checks.checkInput(program != null, "program is required");

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedCount how many of {@code readingCount} are estimates
  * @param missingCount the intervals that the file marks as missing, or leaves empty
  * @param skippedCount the rows that are no active energy, or that the mapping leaves out
+ * @param premises absent for a file of devices
  */
 public record ReadingFileReport(
         @Nullable Outcome outcome,
@@ -39,9 +40,18 @@ public record ReadingFileReport(
         long estimatedCount,
         long missingCount,
         long skippedCount,
-        List<String> ignoredColumns)
+        List<String> ignoredColumns,
+        @Nullable PremisesTotals premises)
         implements UploadReport {
     public static final String IMPORT_PATH = "/v1/readings";
     public static final String CORRECTION_PATH = "/v1/reading-corrections";
     public static final int MAX_PROBLEM_COUNT = 20;
+
+    /**
+     * The further figures of a file of premises meters. Each energy is the sum of that channel in the whole file.
+     *
+     * @param revisedCount how many of the counted readings replace another energy
+     * @param rejectedCount the readings that do not count, because they are too old, in the future, or of an undetermined interval
+     */
+    public record PremisesTotals(long revisedCount, long rejectedCount, long importWh, long exportWh, long netWh) {}
 }

@@ -2,9 +2,6 @@ package io.gridshed.client.readings;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.Lists;
-import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Timestamps;
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a readings file as the net active energy of each interval, by its rows' quality, unit, direction and multiplier. */
 public final class ReadingRows {
     public static final List<String> REQUIRED_COLUMNS =
-            List.of("device_id", "interval_start", "interval_seconds", "energy_wh or energy_kwh or energy");
+            List.of("device_id", "interval_start", "interval_seconds", EnergyColumns.Values.REQUIRED_COLUMN);
 
     private static final int MAX_INTERVAL_SECONDS = 86_400;
 
@@ -29,14 +26,8 @@ public final class ReadingRows {
     private final Column deviceId;
     private final Column start;
     private final Column length;
-    private final Column wattHours;
-    private final Column kilowattHours;
-    private final Column energy;
-    private final Column export;
-    private final Column unit;
-    private final Column multiplier;
-    private final Column direction;
-    private final List<Column> qualities;
+    private final EnergyColumns.Values values;
+    private final EnergyColumns energy;
     private final @Nullable ZoneId timeZone;
     private final ClockChangeResolver clockChanges;
     private final ChannelMerger channels;
@@ -69,14 +60,8 @@ public final class ReadingRows {
         deviceId = reader.getColumn("device_id");
         start = reader.getColumn("interval_start");
         length = reader.getColumn("interval_seconds");
-        wattHours = reader.getColumn("energy_wh");
-        kilowattHours = reader.getColumn("energy_kwh");
-        energy = reader.getColumn("energy");
-        export = reader.getColumn("export_kwh");
-        unit = reader.getColumn("unit");
-        multiplier = reader.getColumn("multiplier");
-        direction = reader.getColumn("direction");
-        qualities = reader.listColumns("quality");
+        values = new EnergyColumns.Values(reader);
+        energy = new EnergyColumns(reader);
         reader.checkSimilarNames();
         timeZone = reader.getMapping().timeZone();
         clockChanges = new ClockChangeResolver(requireNonNullElse(timeZone, ZoneOffset.UTC));
@@ -86,18 +71,16 @@ public final class ReadingRows {
     /** Returns the next interval, or null at the end of the file. */
     public @Nullable Row readRow() throws IOException {
         while (!channels.hasRow() && reader.nextRow()) {
-            String flow = direction.isPresent() ? direction.getCode() : "net";
-            List<String> codes =
-                    qualities.isEmpty() ? List.of() : List.copyOf(Lists.transform(qualities, Column::getCode));
-            if ((unit.isPresent() && unit.getCode().equals(ColumnMapping.SKIP))
-                    || flow.equals(ColumnMapping.SKIP)
-                    || codes.contains(ColumnMapping.SKIP)) {
+            String flow = energy.readFlow();
+            Quality quality = energy.readQuality();
+            if (quality == null) {
                 skippedCount++;
                 continue;
             }
-            Column value = wattHours.isEmpty() ? (kilowattHours.isEmpty() ? energy : kilowattHours) : wattHours;
-            boolean isMissing =
-                    value.isEmpty() || codes.contains("missing") || (export.isPresent() && export.isEmpty());
+            Column value = values.selectColumn();
+            boolean isMissing = value.isEmpty()
+                    || quality == Quality.MISSING
+                    || (values.export().isPresent() && values.export().isEmpty());
             // An export in local time can have empty rows for the hour that a spring clock change skips.
             if (isMissing
                     && (start.isEmpty()
@@ -106,14 +89,14 @@ public final class ReadingRows {
                 skippedCount++;
                 continue;
             }
-            int seconds = parseIntervalSeconds();
+            int seconds = parseIntervalSeconds(length);
             var row = new Row(
                     reader.getLineNumber(),
                     deviceId.getText(),
                     resolveStart(flow, seconds).toEpochMilli(),
                     seconds,
                     isMissing ? 0 : parseMilliwattHours(value, flow),
-                    isMissing ? Quality.MISSING : codes.contains("estimated") ? Quality.ESTIMATED : Quality.ACTUAL);
+                    isMissing ? Quality.MISSING : quality);
             if (flow.equals("net")) {
                 return row;
             }
@@ -127,7 +110,7 @@ public final class ReadingRows {
         return skippedCount;
     }
 
-    private int parseIntervalSeconds() {
+    static int parseIntervalSeconds(Column length) {
         double seconds = length.getQuantity(Unit.SECONDS);
         if (seconds < 1 || seconds > MAX_INTERVAL_SECONDS || seconds != (int) seconds) {
             throw length.createError("is not an integer in [1, " + MAX_INTERVAL_SECONDS + "]");
@@ -136,12 +119,9 @@ public final class ReadingRows {
     }
 
     private long parseMilliwattHours(Column value, String flow) {
-        double factor = multiplier.isPresent() ? multiplier.getDouble() : 1;
-        if (factor <= 0) {
-            throw multiplier.createError("must be above 0");
-        }
-        double amount = value.getQuantity(resolveUnit(value), Unit.WH);
-        double exported = export.isPresent() ? export.getQuantity(resolveUnit(export), Unit.WH) : 0;
+        double factor = energy.readMultiplier();
+        double amount = energy.readWattHours(value);
+        double exported = values.export().isPresent() ? energy.readWattHours(values.export()) : 0;
         // Meter systems write received energy with either sign.
         double net = ((flow.equals("received") ? -Math.abs(amount) : amount) - Math.abs(exported)) * factor;
         if (Math.abs(net) > 1e9) {
@@ -149,21 +129,6 @@ public final class ReadingRows {
         }
         // Rounding to mWh first keeps the binary error of the product from deciding a tie.
         return Math.round(net * 1000);
-    }
-
-    private Unit resolveUnit(Column value) {
-        Unit declared =
-                value.findUnit().orElse(value.equals(energy) ? null : value.equals(wattHours) ? Unit.WH : Unit.KWH);
-        Unit stated = unit.isEmpty() ? declared : Unit.valueOf(Ascii.toUpperCase(unit.getCode()));
-        if (stated == null) {
-            throw value.createError("has no unit; add a unit column, or pass --mapping with {units: {\"%s\": kwh}}"
-                    .formatted(value.getName()));
-        }
-        if (declared != null && declared != stated) {
-            throw unit.createError("contradicts the unit of the column %s. If it is right, pass --mapping with %s"
-                    .formatted(value.getName(), ColumnMapping.formatColumn(value.getName(), "energy")));
-        }
-        return stated;
     }
 
     private Instant resolveStart(String flow, int seconds) {
@@ -179,8 +144,7 @@ public final class ReadingRows {
             throw start.createError("is not a whole second");
         }
         return clockChanges
-                .resolveStart(
-                        direction.isPresent() ? flow + deviceId.getText() : deviceId.getText(), occurrences, seconds)
+                .resolveStart(flow.equals("net") ? deviceId.getText() : flow + deviceId.getText(), occurrences, seconds)
                 .orElseThrow(() -> start.createError("occurs twice in time zone " + timeZone
                         + " because of a daylight-saving change, and does not continue the device's previous row;"
                         + " add a UTC offset"));

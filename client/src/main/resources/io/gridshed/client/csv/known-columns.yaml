@@ -56,10 +56,13 @@ meanings:
   end:
     names: [end date, until, valid to, valid until, effective to, move out, move out date]
     similar_words: [end, until, through, thru, stop]
-  interval_start: {}
+  date: {names: [day, usage date, read date, reading date, interval date]}
+  interval_start: {names: [interval beginning, start time, usage start time]}
+  interval_end: {names: [interval ending, end time, usage end time]}
+  revision: {names: [revision date, revision number], similar_words: [revision, revised]}
   interval_seconds: {}
   energy_wh: {names: [wh]}
-  energy_kwh: {names: [kwh]}
+  energy_kwh: {names: [kwh, usage kwh, import kwh]}
   energy: {}
   export_kwh: {similar_words: [export, exported, received, generation]}
   unit:
@@ -75,14 +78,14 @@ meanings:
     names: [meter multiplier, billing multiplier]
     similar_words: [multiplier, mult, scale, scaling, scalar, ratio, constant]
   direction:
-    names: [channel, flow, flow direction, energy direction]
+    names: [channel, flow, flow direction, energy direction, consumption surplus generation]
     similar_words: [direction, channel, flow, register]
     values:
       delivered: [del, import, consumption, forward]
       received: [rec, export, reverse, surplus generation]
       net: []
   quality:
-    names: [quality code, quality flag, data quality, reading quality, read quality, status, read status, reading status, read type]
+    names: [quality code, quality flag, data quality, reading quality, read quality, status, read status, reading status, read type, estimated actual]
     similar_words: [quality, status, flag, flags, estimate, estimated, estimation, actual, missing, valid, validation, vee, reading type]
     values:
       actual: [a, valid, good, ok, measured, verified, ""]

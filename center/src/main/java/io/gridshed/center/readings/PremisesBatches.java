@@ -1,0 +1,112 @@
+package io.gridshed.center.readings;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Closer;
+import com.google.protobuf.CodedOutputStream;
+import io.gridshed.core.premises.MeterRegistry;
+import io.gridshed.core.premises.proto.MeterReadings;
+import io.gridshed.core.premises.proto.MeterRecord;
+import io.gridshed.core.premises.proto.PremisesBatch;
+import io.gridshed.core.premises.proto.SeriesChunk;
+import io.gridshed.server.node.NodeContext;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The batches of one import, in a temporary file per region. */
+final class PremisesBatches implements Closeable {
+    /** With the chunks and the periods that one more step adds, a batch stays below {@code ReadingBatch.MAX_BYTES}. */
+    private static final int MAX_BATCH_BYTES = 700_000;
+
+    private static final int CHUNKS_PER_STEP = 100;
+
+    private final NodeContext context;
+    private final Map<String, RegionFile> files = new TreeMap<>();
+    private final Closer closer = Closer.create();
+
+    private static final class RegionFile {
+        final SeekableByteChannel channel;
+        final OutputStream output;
+        final Map<String, MeterReadings> meters = new LinkedHashMap<>();
+        int sizeBytes;
+
+        RegionFile(SeekableByteChannel channel, NodeContext context) {
+            this.channel = channel;
+            output = new BufferedOutputStream(context.openStagingStream(channel), 1 << 16);
+        }
+
+        void writeBatch() throws IOException {
+            if (!meters.isEmpty()) {
+                PremisesBatch.newBuilder().addAllMeters(meters.values()).build().writeDelimitedTo(output);
+                output.flush();
+            }
+            meters.clear();
+            sizeBytes = 0;
+        }
+    }
+
+    PremisesBatches(NodeContext context) {
+        this.context = context;
+    }
+
+    static MeterReadings.Builder createMeter(String meterId, MeterRecord record) {
+        return MeterReadings.newBuilder()
+                .setMeterId(meterId)
+                .setHomes(MeterRecord.newBuilder()
+                        .setHomeVersion(record.getHomeVersion())
+                        .addAllPeriods(MeterRegistry.reduceToHomes(record.getPeriodsList())));
+    }
+
+    /** The first of {@code regions} counts the readings for the report. */
+    void addMeter(MeterReadings meter, List<String> regions) throws IOException {
+        for (String region : regions) {
+            RegionFile file = files.computeIfAbsent(
+                    region, _ -> new RegionFile(closer.register(context.openTemporaryFile()), context));
+            for (List<SeriesChunk> chunks : meter.getChunksCount() == 0
+                    ? List.of(meter.getChunksList())
+                    : Lists.partition(meter.getChunksList(), CHUNKS_PER_STEP)) {
+                MeterReadings part = meter.toBuilder()
+                        .clearChunks()
+                        .addAllChunks(chunks)
+                        .setIsCopy(!region.equals(regions.getFirst()))
+                        .build();
+                file.meters.merge(
+                        meter.getMeterId(),
+                        part,
+                        (earlier, _) -> earlier.toBuilder().addAllChunks(chunks).build());
+                file.sizeBytes += CodedOutputStream.computeMessageSize(PremisesBatch.METERS_FIELD_NUMBER, part);
+                if (file.sizeBytes > MAX_BATCH_BYTES) {
+                    file.writeBatch();
+                }
+            }
+        }
+    }
+
+    Set<String> getRegions() {
+        return files.keySet();
+    }
+
+    /** Returns a region's batches, each preceded by its length. No meter may be added afterwards. */
+    InputStream openBatches(String region) throws IOException {
+        RegionFile file = requireNonNull(files.get(region));
+        file.writeBatch();
+        return new BufferedInputStream(Channels.newInputStream(file.channel.position(0)), 1 << 16);
+    }
+
+    @Override
+    public void close() throws IOException {
+        closer.close();
+    }
+}

@@ -1,0 +1,192 @@
+package io.gridshed.client.readings;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.DateFormat;
+import io.gridshed.client.csv.Timestamps;
+import io.gridshed.core.premises.ValueStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Reads a CSV file with one row per premises meter and interval. */
+final class LongCsvParser {
+    private static final int MAX_CACHE_SIZE = 50_000;
+    private static final Pattern END_OF_DAY = Pattern.compile("(?<=[ T])24:00(?!:[^0])");
+    private static final Pattern MIDNIGHT = Pattern.compile("(?i)0?0:00(:00)?|12:00(:00)? ?AM");
+
+    private final CsvReader reader;
+    private final MeterValueSink sink;
+    private final MeterColumns series;
+    private final EnergyColumns energy;
+    private final EnergyColumns.Values values;
+    private final CsvReader.Column date;
+    private final CsvReader.Column start;
+    private final CsvReader.Column end;
+    private final CsvReader.Column length;
+    private final ClockChangeResolver clockChanges;
+    private final Map<List<String>, Interval> intervalsByText = new HashMap<>();
+
+    /** @param starts has several elements in the hour that a clock change repeats, and none in the hour that one skips */
+    private record Interval(List<Instant> starts, int seconds) {}
+
+    /** @param clockTime the fields as written, read as UTC */
+    private record Bound(List<Instant> occurrences, Instant clockTime, boolean isLocal) {}
+
+    LongCsvParser(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
+        this.sink = sink;
+        reader = source.openReader(List.of(
+                MeterColumns.KEY_COLUMN, "interval_start or interval_end", EnergyColumns.Values.REQUIRED_COLUMN));
+        series = new MeterColumns(reader, sink);
+        values = new EnergyColumns.Values(reader);
+        energy = new EnergyColumns(reader);
+        reader.checkSimilarNames();
+        date = reader.getColumn("date");
+        start = reader.getColumn("interval_start");
+        end = reader.getColumn("interval_end");
+        length = reader.getColumn("interval_seconds");
+        if (!length.isPresent() && !(start.isPresent() && end.isPresent())) {
+            throw reader.createError(
+                    "the header needs interval_seconds, or both interval_start and interval_end. For one length, pass --mapping with {constants: {interval_seconds: 900}}");
+        }
+        clockChanges =
+                new ClockChangeResolver(requireNonNullElse(source.mapping().timeZone(), ZoneOffset.UTC));
+    }
+
+    /** Returns the ignored columns. */
+    List<String> readRows() throws IOException {
+        while (reader.nextRow()) {
+            ReadingRows.Quality quality = energy.readQuality();
+            boolean isMissing = quality == ReadingRows.Quality.MISSING
+                    || values.selectColumn().isEmpty();
+            // An export in local time can have empty rows for the hour that a spring clock change skips.
+            if (quality == null
+                    || (isMissing
+                            && ((start.isEmpty() && end.isEmpty())
+                                    || getInterval().starts().isEmpty()))) {
+                sink.skipRow();
+            } else {
+                addRow(isMissing ? ValueStatus.MISSING : MeterColumns.toStatusQuality(quality));
+            }
+        }
+        return reader.getIgnoredColumns();
+    }
+
+    private void addRow(int quality) throws IOException {
+        Interval interval = getInterval();
+        CsvReader.Column time = start.isPresent() ? start : end;
+        ZoneId zone = reader.getMapping().timeZone();
+        if (interval.starts().isEmpty()) {
+            throw time.createError(Timestamps.describeClockChange("does not exist", zone));
+        }
+        String flow = values.export().isPresent() && energy.readFlow().equals("net") ? "delivered" : energy.readFlow();
+        long startSeconds = clockChanges
+                .resolveStart(flow + series.getId(), interval.starts(), interval.seconds())
+                .orElseThrow(() -> time.createError("does not continue the meter's previous row, and "
+                        + Timestamps.describeClockChange("occurs twice", zone)))
+                .getEpochSecond();
+        addValue(flow, values.selectColumn(), startSeconds, interval.seconds(), quality);
+        if (!values.export().isEmpty()) {
+            addValue("received", values.export(), startSeconds, interval.seconds(), quality);
+        }
+    }
+
+    private void addValue(String flow, CsvReader.Column value, long startSeconds, int seconds, int quality)
+            throws IOException {
+        series.selectSeries(flow);
+        sink.addValue(
+                reader.getLineNumber(),
+                startSeconds,
+                seconds,
+                quality == ValueStatus.MISSING ? 0 : energy.readWattHours(value) * energy.readMultiplier(),
+                quality);
+    }
+
+    private Interval getInterval() {
+        if (intervalsByText.size() >= MAX_CACHE_SIZE) {
+            intervalsByText.clear();
+        }
+        return intervalsByText.computeIfAbsent(
+                List.of(date.getRawText(), start.getRawText(), end.getRawText(), length.getRawText()),
+                _ -> parseInterval());
+    }
+
+    private Interval parseInterval() {
+        int seconds = length.isPresent() ? ReadingRows.parseIntervalSeconds(length) : measureSeconds();
+        if (start.isPresent()) {
+            return new Interval(parseBound(start).occurrences(), seconds);
+        }
+        // At a clock change, some systems write an end in the old time, and others in the new.
+        Bound bound = parseBound(end);
+        return new Interval(
+                Stream.concat(
+                                bound.occurrences().stream().map(time -> time.minusSeconds(seconds)),
+                                bound.isLocal()
+                                        ? listOccurrences(bound.clockTime().minusSeconds(seconds)).stream()
+                                        : Stream.empty())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                seconds);
+    }
+
+    private int measureSeconds() {
+        Bound first = parseBound(start);
+        Bound last = parseBound(end);
+        long seconds = Stream.concat(
+                        Stream.of(List.of(first.clockTime(), last.clockTime())),
+                        Lists.cartesianProduct(first.occurrences(), last.occurrences()).stream())
+                .mapToLong(pair ->
+                        Duration.between(pair.getFirst(), pair.getLast()).toSeconds())
+                .filter(difference -> difference > 0)
+                .min()
+                .orElseThrow(() -> end.createError("is not after the start"));
+        // An inclusive end, as in 00:14 or 00:14:59, is the interval's last minute or second.
+        return Ints.saturatedCast(seconds + ((seconds + 60) % 300 == 0 ? 60 : (seconds + 1) % 300 == 0 ? 1 : 0));
+    }
+
+    private Bound parseBound(CsvReader.Column column) {
+        return column.parseText(time -> {
+            boolean isTimeOfDay = date.isPresent() && time.indexOf(':') <= 2;
+            String text = isTimeOfDay ? date.getText() + " " + time : time;
+            boolean isMidnightEnd =
+                    isTimeOfDay && column.equals(end) && MIDNIGHT.matcher(time).matches();
+            if (isMidnightEnd && !start.isPresent()) {
+                throw column.createValueQuestion(
+                        "can be the start or the end of its date",
+                        "\"24:00\"",
+                        " for the end, or with \"00:00:00.0\" for the start");
+            }
+            Matcher endOfDay = END_OF_DAY.matcher(text);
+            Duration shift = Duration.ofDays(endOfDay.find() || isMidnightEnd ? 1 : 0);
+            String normalized = endOfDay.replaceFirst("00:00");
+            DateFormat format = reader.getMapping().dateFormat();
+            Instant utc = Timestamps.parseOccurrences(normalized, ZoneOffset.UTC, format)
+                    .getFirst();
+            boolean isLocal = !Timestamps.parseOccurrences(
+                            normalized, reader.getMapping().timeZone() == null ? null : ZoneOffset.MAX, format)
+                    .contains(utc);
+            return new Bound(
+                    isLocal ? listOccurrences(utc.plus(shift)) : List.of(utc.plus(shift)), utc.plus(shift), isLocal);
+        });
+    }
+
+    private List<Instant> listOccurrences(Instant clockTime) {
+        return Timestamps.listOccurrences(
+                LocalDateTime.ofInstant(clockTime, ZoneOffset.UTC),
+                requireNonNull(reader.getMapping().timeZone()));
+    }
+}
