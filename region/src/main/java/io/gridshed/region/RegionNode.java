@@ -92,8 +92,13 @@ public final class RegionNode {
                             "center",
                             () -> context.config().getVoters(ClusterConfig.CENTER).stream()
                                     .anyMatch(voter -> context.channels().isConnected(voter.id())));
-            RegionResults results =
-                    RegionResults.startResults(context, control, readings.getSource(), readings.getLog(), resultStore);
+            RegionResults results = RegionResults.startResults(
+                    context,
+                    control,
+                    readings.getSource(),
+                    readings.getPremisesSource(),
+                    readings.getLog(),
+                    resultStore);
             closer.register(results::close);
             services.addAll(readings.createServices());
             services.add(results.getService());

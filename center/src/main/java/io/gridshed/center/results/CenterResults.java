@@ -21,7 +21,7 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.ResultVersionChains;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.server.http.Problems;
 import io.gridshed.server.http.Request;
 import io.gridshed.server.http.Route;
@@ -192,9 +192,9 @@ public final class CenterResults implements AutoCloseable {
     }
 
     private ResultResponses.View computeView(Request request) {
-        BaselineMethod method;
+        SettlementMethod method;
         try {
-            method = BaselineMethod.parseName(request.getPathParameter("method"));
+            method = SettlementMethod.parseName(request.getPathParameter("method"));
         } catch (IllegalArgumentException e) {
             throw new InvalidInputException(String.valueOf(e.getMessage()), e);
         }

@@ -140,7 +140,10 @@ final class VersionCollector {
         ResultVersion version = requestVersion(
                 request.toBuilder().setMethodChangeSequence(newest.sequence()).build());
         List<String> unchangedRegions = version.listRegionalManifests().stream()
-                .filter(regional -> !regional.parameters().method().toString().equals(request.getMethod()))
+                .filter(regional -> !regional.parameters()
+                        .resolveSettlementMethod()
+                        .toString()
+                        .equals(request.getMethod()))
                 .map(RegionalManifest::region)
                 .toList();
         if (!unchangedRegions.isEmpty()) {
@@ -157,8 +160,10 @@ final class VersionCollector {
                 .dropWhile(version -> version.listRegionalManifests().stream()
                         .noneMatch(regional -> regional.reason().startsWith(request.getReason())))
                 .filter(version -> version.listRegionalManifests().stream()
-                        .allMatch(regional ->
-                                regional.parameters().method().toString().equals(request.getMethod())))
+                        .allMatch(regional -> regional.parameters()
+                                .resolveSettlementMethod()
+                                .toString()
+                                .equals(request.getMethod())))
                 .findFirst()
                 .orElseThrow(() -> ProblemType.REFUSED.createException(
                         "The change to method=%s was superseded or did not complete. To change the method, use a new idempotency key."
@@ -253,7 +258,7 @@ final class VersionCollector {
                                 .getFirst()
                                 .manifest()
                                 .parameters()
-                                .method()
+                                .resolveSettlementMethod()
                                 .toString())
                         .setReason("The region was missing from version " + version.version())
                         .build();

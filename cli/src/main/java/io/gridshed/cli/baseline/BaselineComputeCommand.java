@@ -13,6 +13,7 @@ import io.gridshed.core.results.InMemoryResult;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.VerificationParameters;
@@ -142,7 +143,7 @@ final class BaselineComputeCommand implements Callable<Integer> {
         });
         InMemoryResult result = InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
         printRows(result.rows(), System.out);
-        System.err.println(ResultText.describeTotals(result.summary().computeTotals()));
+        System.err.println(ResultText.describeTotals(result.summary().computeTotals(), MeterSource.DEVICES));
         return ExitStatus.SUCCESS;
     }
 

@@ -77,8 +77,9 @@ final class AuditCommand implements Callable<Integer> {
 
     private String auditExport(Multimap<String, PublicKey> publicKeys, String expectedHash, PrintWriter progressOutput)
             throws IOException {
-        EventManifest newest =
+        ExportAudit.NewestVersion audited =
                 new ExportAudit(new ExportLayout(path), scope, publicKeys, progressOutput).auditExport(expectedHash);
+        EventManifest newest = audited.manifest();
         return "PASSED: event %s, signed versions up to %d; the rows of %s were %s.%n%s%s"
                 .formatted(
                         newest.eventId(),
@@ -87,7 +88,7 @@ final class AuditCommand implements Callable<Integer> {
                         scope.isWithoutReadings
                                 ? "authenticated, but not recomputed"
                                 : "recomputed from their readings",
-                        ResultText.describeTotals(newest.totals()),
+                        ResultText.describeTotals(newest.totals(), audited.source()),
                         newest.missingRegions().isEmpty() ? "" : "; missing regions: " + newest.missingRegions());
     }
 

@@ -7,9 +7,10 @@ import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,8 +21,8 @@ final class ChangeMethodCommand extends OperatorCommand {
     @Parameters(paramLabel = "EVENT_ID")
     private String eventId = "";
 
-    @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
-    private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
+    @Mixin
+    private final MethodOptions methodOptions = new MethodOptions();
 
     @Option(
             names = "--reason",
@@ -36,6 +37,7 @@ final class ChangeMethodCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient operatorClient) throws IOException {
         var client = new ResultsClient(operatorClient);
+        SettlementMethod method = methodOptions.resolveMethod(client, eventId);
         var request = new MethodChangeRequest(method.toString(), reason, isConfirmed);
         getErr().println("Computing event " + eventId + " under " + method + "...");
         if (!isConfirmed) {

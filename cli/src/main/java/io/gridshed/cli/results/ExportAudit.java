@@ -13,6 +13,7 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
@@ -42,8 +43,9 @@ import java.util.stream.Stream;
  */
 record ExportAudit(
         ExportLayout layout, ExportScope scope, Multimap<String, PublicKey> publicKeys, PrintWriter progressOutput) {
-    /** Returns the newest manifest. */
-    EventManifest auditExport(String expectedNewestHash) throws IOException {
+    record NewestVersion(EventManifest manifest, MeterSource source) {}
+
+    NewestVersion auditExport(String expectedNewestHash) throws IOException {
         List<Integer> numbers = listVersionNumbers(layout.directory());
         List<PublishedManifest<EventManifest>> versions =
                 readChain(layout::getVersionDirectory, numbers.isEmpty() ? List.of(1) : numbers, EventManifest.class);
@@ -92,7 +94,12 @@ record ExportAudit(
                 || newestRegional.stream().anyMatch(region -> region.intervals() != null)) {
             checkDerivedFile(layout.getIntervalsFile(), IntervalTable.formatCsv(newestRegional));
         }
-        return newest.manifest();
+        return new NewestVersion(
+                newest.manifest(),
+                newestRegional.stream()
+                        .map(regional -> regional.parameters().resolveSource())
+                        .findFirst()
+                        .orElse(MeterSource.DEVICES));
     }
 
     /** Checks that a manifest from {@code location} is signed by its own site, and parses it. */

@@ -42,7 +42,7 @@ final class IntervalTable {
         for (int index = 0; series != null && index < series.shedWh().size(); index++) {
             int offset = parameters.computeIntervalOffset(series.start()) + index;
             csv.addText(region.region())
-                    .addText(parameters.method().toString())
+                    .addText(parameters.resolveSettlementMethod().toString())
                     .addText(ResultText.formatLocalTime(parameters.computeIntervalStart(offset), region))
                     .addNumber(parameters.intervalSeconds())
                     .addText(parameters.findPeriod(offset).toString());

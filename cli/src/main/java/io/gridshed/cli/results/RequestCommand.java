@@ -3,11 +3,16 @@ package io.gridshed.cli.results;
 import io.gridshed.cli.common.ExitStatus;
 import io.gridshed.cli.operator.OperatorCommand;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultRequest;
 import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,19 +32,41 @@ final class RequestCommand extends OperatorCommand {
             description = "Refuse unless the settlement has this method. For another, see 'view' and 'change-method'.")
     private @Nullable BaselineMethod method;
 
+    @Option(
+            names = "--source",
+            paramLabel = "SOURCE",
+            description =
+                    "Settle on these meters from now on: ${COMPLETION-CANDIDATES}. A change is audited like 'change-method'.")
+    private @Nullable MeterSource source;
+
     @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the manifest.")
     private @Nullable String reason;
 
     @Override
     protected int runCommand(OperatorClient client) throws IOException {
-        ResultRequest request = new ResultRequest(method == null ? null : method.toString(), reason);
+
         getErr().println("Verifying event " + eventId + "...");
-        ResultVersion version = new ResultsClient(client).requestVersion(eventId, request);
+        ResultVersion version = requestVersion(new ResultsClient(client));
         printResult(version, out -> ShowCommand.printVersion(out, version));
         if (version.staleRegions() != null) {
             getErr().println("NOT RECOMPUTED: regions=" + version.staleRegions() + " keep their earlier version.");
             return ExitStatus.PENDING;
         }
         return version.event().manifest().missingRegions().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.PENDING;
+    }
+
+    private ResultVersion requestVersion(ResultsClient client) {
+        if (source == null && method == null) {
+            return client.requestVersion(eventId, new ResultRequest(null, reason));
+        }
+        List<SettlementMethod> settled = MethodOptions.listSettledMethods(client, eventId);
+        SettlementMethod requested = MethodOptions.replaceParts(settled.getFirst(), source, method);
+        return source == null || settled.stream().allMatch(regional -> regional.source() == source)
+                ? client.requestVersion(
+                        eventId, new ResultRequest(method == null ? null : requested.toString(), reason))
+                : client.changeMethod(
+                        eventId,
+                        new MethodChangeRequest(
+                                requested.toString(), Objects.requireNonNullElse(reason, "--source " + source), true));
     }
 }

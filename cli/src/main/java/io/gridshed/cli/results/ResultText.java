@@ -8,6 +8,7 @@ import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.ReducedHoldout;
 import io.gridshed.core.results.RegionalFigures;
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.RampShed;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -50,13 +51,17 @@ public final class ResultText {
     }
 
     /** Returns one line with the shed, its confidence interval if it has one, its coverage, the ramps, the rebound and the flags. */
-    public static String describeTotals(ResultTotals totals) {
+    public static String describeTotals(ResultTotals totals, MeterSource source) {
         StringBuilder text = new StringBuilder("Shed " + formatKilowattHours(totals.shedWh()) + " kWh");
         if (totals.hasConfidenceInterval()) {
             text.append(" (95%% interval %s to %s)"
                     .formatted(formatKilowattHours(totals.shedLowWh()), formatKilowattHours(totals.shedHighWh())));
         }
-        text.append(" by %d devices, with %d controls".formatted(totals.treatedCount(), totals.controlCount()));
+        text.append(" by %d %s, with %d controls"
+                .formatted(
+                        totals.treatedCount(),
+                        source == MeterSource.PREMISES ? "homes" : "devices",
+                        totals.controlCount()));
         listQualifications(totals.coverage())
                 .forEach(qualification -> text.append("; ").append(qualification));
         ReducedHoldout holdout = totals.reducedHoldout();

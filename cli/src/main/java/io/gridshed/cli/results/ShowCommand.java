@@ -86,7 +86,8 @@ final class ShowCommand extends OperatorCommand {
             ResultTotals totals,
             List<String> missingRegions,
             List<? extends RegionalFigures> regions) {
-        out.println(ResultText.describeTotals(totals));
+        out.println(ResultText.describeTotals(
+                totals, regions.getFirst().parameters().resolveSource()));
         if (!missingRegions.isEmpty()) {
             out.println("MISSING REGIONS, not in the total: " + String.join(", ", missingRegions));
         }
@@ -100,7 +101,7 @@ final class ShowCommand extends OperatorCommand {
             table.addRow(
                     regional.region(),
                     regional instanceof RegionalManifest manifest ? manifest.version() : null,
-                    regional.parameters().method(),
+                    regional.parameters().resolveSettlementMethod(),
                     totals.treatedCount(),
                     totals.controlCount(),
                     formatKilowattHours(totals.shedWh()),

@@ -9,7 +9,7 @@ import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.EventManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,8 +30,8 @@ final class ViewCommand extends OperatorCommand {
     @Parameters(paramLabel = "EVENT_ID")
     private String eventId = "";
 
-    @Option(names = "--method", required = true, paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
-    private BaselineMethod method = BaselineMethod.CONTROL_GROUP;
+    @Mixin
+    private final MethodOptions methodOptions = new MethodOptions();
 
     @Option(
             names = "--output",
@@ -41,6 +42,7 @@ final class ViewCommand extends OperatorCommand {
     @Override
     protected int runCommand(OperatorClient operatorClient) throws IOException {
         var client = new ResultsClient(operatorClient);
+        SettlementMethod method = methodOptions.resolveMethod(client, eventId);
         try (OutputDirectory output = outputDirectory == null ? null : new OutputDirectory(outputDirectory)) {
             getErr().println("Computing event " + eventId + " under " + method + "...");
             ResultResponses.View view = client.computeView(eventId, method);
@@ -64,7 +66,10 @@ final class ViewCommand extends OperatorCommand {
             List<RegionalManifest> regions = versions.getLast().listRegionalManifests();
             out.printf(
                     "Settlement of event %s: %s, version %d (%s)%n",
-                    view.eventId(), regions.getFirst().parameters().method(), settlement.version(), settlement.stage());
+                    view.eventId(),
+                    regions.getFirst().parameters().resolveSettlementMethod(),
+                    settlement.version(),
+                    settlement.stage());
             ShowCommand.printTotals(out, settlement.totals(), settlement.missingRegions(), regions);
             out.println();
         }

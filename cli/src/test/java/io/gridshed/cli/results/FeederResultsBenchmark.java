@@ -184,7 +184,7 @@ final class FeederResultsBenchmark {
             throws IOException {
         ResultStore store = ResultStore.openStore(context);
         ReplicatedLog log = startLog(context, LogKind.READINGS, new ResultsOnlyStateMachine(store), closer);
-        RegionResults results = RegionResults.startResults(context, region, region, log, store);
+        RegionResults results = RegionResults.startResults(context, region, region, /* premises= */ null, log, store);
         closer.register(results::close);
         closer.register(RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
         return log;

@@ -38,7 +38,8 @@ final class MethodVersion1Results {
             VerificationParameters.MAX_LOOK_BACK_DAYS,
             5,
             /* methodVersion= */ null,
-            /* event= */ null);
+            /* event= */ null,
+            /* source= */ null);
 
     private MethodVersion1Results() {}
 

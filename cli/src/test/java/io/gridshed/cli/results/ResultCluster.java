@@ -187,7 +187,7 @@ final class ResultCluster implements AutoCloseable {
         closersByRegion.put(name, regionCloser);
         SimulatedRegion region = new SimulatedRegion(name, ResultStore.openStore(context));
         regions.add(region);
-        RegionResults results = RegionResults.startResults(context, region, region, region.log, region.store);
+        RegionResults results = RegionResults.startResults(context, region, region, region, region.log, region.store);
         regionCloser.register(results::close);
         regionCloser.register(
                 RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);

@@ -11,7 +11,7 @@ import io.gridshed.client.results.ResultRequest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,8 +78,9 @@ class ResultFiguresTest {
     void changesTheMethodToItsViewInAllRegionsOrNone() {
         cluster.regions.forEach(region -> region.addReadings(ResultCluster.createReadings()));
         ResultVersion withHistory = cluster.client.requestVersion("E1");
-        ResultTotals viewTotals =
-                cluster.client.computeView("E1", BaselineMethod.AVERAGE_10).totals();
+        ResultTotals viewTotals = cluster.client
+                .computeView("E1", SettlementMethod.parseName("average_10"))
+                .totals();
         var change = new MethodChangeRequest("average_10", "tariff", true);
 
         cluster.regions.getLast().log.setAvailable(false);

@@ -7,6 +7,7 @@ import io.gridshed.core.dispatch.SealPlanner;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.StratumDesign;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
@@ -49,11 +50,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A region with the real control and result state machines, hourly readings in memory, and a simulated clock. */
-final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
+final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, PremisesSource {
+    /** A reading whose device index is this plus the number of a home is that of its premises meter. */
+    static final int FIRST_HOME_SERIES = 100_000;
+
     static final int MIN_VERSION_AFTER_LOSS = 200_000_000;
     /** A Friday at 16:00 in UTC, the region's time zone. */
     static final Instant START = Instant.parse("2026-08-14T16:00:00Z");
@@ -99,6 +105,9 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
 
     /** The part of each new event that precedes its start. */
     Duration rampIn = Duration.ZERO;
+
+    /** The survey cell of the stratum of each new event. */
+    int stratumCell;
 
     private final RegionStateMachine state = new RegionStateMachine();
     private final Queue<LoggedReading> readings = new ConcurrentLinkedQueue<>();
@@ -170,7 +179,10 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
         if (event.getRoundNumber() == 0) {
             round.setDesign(EventDesign.newBuilder()
                     .setSurveyMillis(nowMillis)
-                    .addStrata(StratumDesign.newBuilder().setDeviceType("THERMOSTAT"))
+                    .addStrata(StratumDesign.newBuilder()
+                            .setDeviceType("THERMOSTAT")
+                            .setFirstCell(stratumCell)
+                            .setLastCell(stratumCell))
                     .addStratumBitPlanes(Bitmaps.encodeBitmap(createBitmap(CANDIDATES))));
         }
         applyEntry(entry -> entry.setRound(round));
@@ -273,11 +285,45 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource {
     }
 
     @Override
-    public synchronized ReadingBlock readBlock(ReadingQuery query) {
+    public ReadingSource createHomeSource(int intervalSeconds, IntFunction<String> getHomeId) {
+        return new ReadingSource() {
+            @Override
+            public int getIntervalSeconds() {
+                return intervalSeconds;
+            }
+
+            @Override
+            public ReadingBlock readBlock(ReadingQuery query) {
+                return readSeries(
+                        query,
+                        series -> IntStream.range(query.firstDeviceIndex(), query.endDeviceIndex())
+                                .filter(index ->
+                                        getHomeId.apply(index).equals("home-" + name + (series - FIRST_HOME_SERIES)))
+                                .findFirst()
+                                .orElse(Integer.MAX_VALUE));
+            }
+
+            @Override
+            public long getLastChangeIndex(long startMillis, long endMillis) {
+                return SimulatedRegion.this.getLastChangeIndex(startMillis, endMillis);
+            }
+        };
+    }
+
+    @Override
+    public ReadingBlock readBlock(ReadingQuery query) {
+        return readSeries(query, IntUnaryOperator.identity());
+    }
+
+    private synchronized ReadingBlock readSeries(ReadingQuery query, IntUnaryOperator findQueryIndex) {
         ReadingBlock block = new ReadingBlock(query, getIntervalSeconds());
         loadedReadingCount.addAndGet((long) query.countDevices() * block.getIntervalCount());
         for (LoggedReading logged : readings) {
-            Reading reading = logged.reading;
+            var reading = new Reading(
+                    findQueryIndex.applyAsInt(logged.reading.deviceIndex),
+                    logged.reading.hour,
+                    logged.reading.wattHours,
+                    logged.reading.kind);
             long startMillis = reading.computeStartMillis();
             if (logged.logIndex > query.readingsIndex()
                     || !query.containsDevice(reading.deviceIndex)

@@ -3,7 +3,7 @@ package io.gridshed.client.results;
 import static io.gridshed.client.operator.Checks.checkInput;
 
 import com.google.common.base.CharMatcher;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public record ResultRequest(
     private static final int MAX_REASON_LENGTH = 500;
 
     public ResultRequest {
-        method = method == null ? null : BaselineMethod.parseName(method).toString();
+        method = method == null ? null : SettlementMethod.parseName(method).toString();
         checkInput(
                 reason == null
                         || (reason.length() <= MAX_REASON_LENGTH

@@ -7,8 +7,8 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultVersion;
 import io.gridshed.core.results.RowChange;
-import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.SettlementMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -56,7 +56,7 @@ public final class ResultsClient {
     }
 
     /** Computes the event's figures under {@code method}, without any effect on its versions. */
-    public ResultResponses.View computeView(String eventId, BaselineMethod method) {
+    public ResultResponses.View computeView(String eventId, SettlementMethod method) {
         return awaitComputation(
                 ApiRequest.createRequest("GET", VIEW_PATH, eventId, method), ResultResponses.View.class);
     }

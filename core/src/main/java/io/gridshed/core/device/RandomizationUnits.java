@@ -1,5 +1,6 @@
 package io.gridshed.core.device;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
@@ -40,6 +41,14 @@ public final class RandomizationUnits {
     /** Returns the unit's first device, whose stratum and rank the whole unit has. */
     public int findRepresentative(int deviceIndex) {
         return isGrouped(deviceIndex) ? table.findFirstDevice(DeviceField.VENDOR_GROUP, deviceIndex) : deviceIndex;
+    }
+
+    /** Returns a new bitmap of a device and the others that have its group, owned or not. */
+    public RoaringBitmap findGroupDevices(int deviceIndex) {
+        RoaringBitmap members = table.findLabelledDevices(
+                DeviceField.VENDOR_GROUP, List.of(table.getName(DeviceField.VENDOR_GROUP, deviceIndex)));
+        members.add(deviceIndex);
+        return members;
     }
 
     /** Returns a new bitmap of the units that are entirely in {@code devices}. */

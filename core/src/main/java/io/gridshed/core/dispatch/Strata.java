@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -91,6 +92,12 @@ public final class Strata {
 
     public RoaringBitmap getMembers(int stratumIndex) {
         return members.get(stratumIndex);
+    }
+
+    public OptionalInt findStratum(int deviceIndex) {
+        return IntStream.range(0, members.size())
+                .filter(i -> members.get(i).contains(deviceIndex))
+                .findFirst();
     }
 
     int getBlockCount() {

@@ -13,13 +13,22 @@ import org.roaringbitmap.RoaringBitmap;
 final class DevicePages {
     private DevicePages() {}
 
+    static int countPages(RoaringBitmap devices) {
+        return devices.isEmpty() ? 0 : devices.last() / PAGE_SIZE + 1;
+    }
+
+    /** Returns the first index of the page of {@code deviceIndex}. */
+    static int getFirstIndex(int deviceIndex) {
+        return deviceIndex / PAGE_SIZE * PAGE_SIZE;
+    }
+
     /** Lists each item, in order, under the first index of every page in which it has a device. */
     static <T> ImmutableListMultimap<Integer, T> indexByPage(List<T> items, Function<T, RoaringBitmap> getDevices) {
         ImmutableListMultimap.Builder<Integer, T> index = ImmutableListMultimap.builder();
         for (T item : items) {
             PeekableIntIterator iterator = getDevices.apply(item).getIntIterator();
             while (iterator.hasNext()) {
-                int firstIndex = iterator.peekNext() / PAGE_SIZE * PAGE_SIZE;
+                int firstIndex = getFirstIndex(iterator.peekNext());
                 index.put(firstIndex, item);
                 iterator.advanceIfNeeded(firstIndex + PAGE_SIZE);
             }

@@ -7,6 +7,7 @@ import io.gridshed.core.results.EventExtent.Phase;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * One device's curtailment periods in all events, and the division of its intervals among those events.
+ * One device's or home's curtailment periods in all events, and the division of its intervals among those events.
  *
  * <p>The division reads no reading, and does not know for which event it is asked. No log entry after an interval's end takes
  * that interval from an event, so versions with different cuts agree.
  */
 final class DeviceTimeline {
-    record Period(EventExtent extent, long commandIndex, long startMillis, long endMillis) {
+    /** @param weight multiplies the time of the period, relative to those of the other devices of a home */
+    record Period(
+            EventExtent extent, long commandIndex, long startMillis, long endMillis, int deviceIndex, long weight) {
         boolean overlapsRange(long fromMillis, long toMillis) {
             return startMillis < toMillis && endMillis > fromMillis;
         }
@@ -95,12 +98,15 @@ final class DeviceTimeline {
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         Map<EventExtent, Long> weights = new LinkedHashMap<>();
-        RangeSet<Long> remaining = TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis)));
+        Map<Integer, RangeSet<Long>> remainingByDevice = new HashMap<>();
         for (Period period : overlapping) {
             if (period.extent.findPhase(fromMillis) == highestPhase) {
+                RangeSet<Long> remaining = remainingByDevice.computeIfAbsent(
+                        period.deviceIndex, _ -> TreeRangeSet.create(List.of(Range.closedOpen(fromMillis, toMillis))));
                 Range<Long> range = Range.closedOpen(period.startMillis, period.endMillis);
                 for (Range<Long> part : remaining.subRangeSet(range).asRanges()) {
-                    weights.merge(period.extent, part.upperEndpoint() - part.lowerEndpoint(), Long::sum);
+                    weights.merge(
+                            period.extent, period.weight * (part.upperEndpoint() - part.lowerEndpoint()), Long::sum);
                 }
                 remaining.remove(range);
             }

@@ -2,15 +2,18 @@ package io.gridshed.core.results;
 
 import static io.gridshed.core.results.DevicePages.forEachSlot;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
+import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.verification.VerificationParameters;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -36,6 +39,7 @@ final class EventExtent {
     private record Selection(long logIndex, RoaringBitmap devices) {}
 
     private final RegionEvent event;
+    private final Supplier<Strata> strata;
     private final EventWindow window;
     private final RangeSet<Long> pauses;
     private final long intervalMillis;
@@ -45,6 +49,7 @@ final class EventExtent {
 
     EventExtent(RegionEvent event, RoaringBitmap participants, VerificationParameters parameters) {
         this.event = event;
+        strata = Suppliers.memoize(() -> Strata.fromDesign(event.design()));
         window = EventWindow.computeWindow(event, parameters.intervalSeconds());
         pauses = EventWindow.findPauses(event);
         intervalMillis = parameters.intervalSeconds() * 1000L;
@@ -115,13 +120,37 @@ final class EventExtent {
             forEachSlot(
                     cohort.devices(),
                     firstIndex,
-                    slot -> getTimelineOfSlot
-                            .apply(slot)
-                            .addPeriod(new DeviceTimeline.Period(
-                                    this,
-                                    cohort.period().getCommandIndex(),
-                                    cohort.getStartMillis(),
-                                    cohort.getEndMillis(firstIndex + slot))));
+                    slot -> getTimelineOfSlot.apply(slot).addPeriod(createPeriod(cohort, firstIndex + slot, 1)));
         }
+    }
+
+    /** The same for the devices of one home. A period's weight is the power that the event expected to control in its stratum. */
+    void fillHomeTimeline(int[] deviceIndexes, DeviceTimeline timeline) {
+        for (int deviceIndex : deviceIndexes) {
+            if (!event.selectedDevices().contains(deviceIndex)) {
+                continue;
+            }
+            int firstIndex = DevicePages.getFirstIndex(deviceIndex);
+            long weight = strata.get().findStratum(deviceIndex).stream()
+                    .mapToLong(stratum ->
+                            Math.round(event.design().getStrata(stratum).getControllableWatts()))
+                    .reduce(1, Math::max);
+            selectionsByPage.get(firstIndex).stream()
+                    .filter(selection -> selection.devices.contains(deviceIndex))
+                    .forEach(selection -> timeline.addSelection(selection.logIndex, this));
+            cohortsByPage.get(firstIndex).stream()
+                    .filter(cohort -> cohort.devices().contains(deviceIndex))
+                    .forEach(cohort -> timeline.addPeriod(createPeriod(cohort, deviceIndex, weight)));
+        }
+    }
+
+    private DeviceTimeline.Period createPeriod(PeriodCohort cohort, int deviceIndex, long weight) {
+        return new DeviceTimeline.Period(
+                this,
+                cohort.period().getCommandIndex(),
+                cohort.getStartMillis(),
+                cohort.getEndMillis(deviceIndex),
+                deviceIndex,
+                weight);
     }
 }

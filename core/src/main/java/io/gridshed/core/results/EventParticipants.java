@@ -9,13 +9,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.RangeSet;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
-import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.dispatch.Strata;
-import io.gridshed.core.region.AssignmentChange;
-import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
@@ -33,25 +29,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Derives the two arms of an event from the control log, one page at a time. Thread-safe. */
-public final class EventParticipants {
+public final class EventParticipants implements ParticipantPages {
     /** The stratum of a selected device that was not a candidate of the first round. It has no controls. */
-    private static final int NO_STRATUM = -1;
-
-    /** Readers of results may not learn who is exempt. The other causes keep that from following by elimination. */
-    private static final Set<AssignmentCause> UNDISCLOSED_CAUSES = Set.of(
-            AssignmentCause.ASSIGNMENT_CAUSE_EXEMPTION,
-            AssignmentCause.ASSIGNMENT_CAUSE_OPT_OUT,
-            AssignmentCause.ASSIGNMENT_CAUSE_ROUND);
-
-    private record Command(RoaringBitmap devices, IntFunction<String> describeForDevice) {}
+    static final int NO_STRATUM = -1;
 
     private final RegionEvent event;
 
@@ -63,13 +49,13 @@ public final class EventParticipants {
     private final RoaringBitmap treated;
     private final RoaringBitmap participants;
     private final RoaringBitmap separatedDevices;
-    private final ImmutableListMultimap<Integer, Command> commandsByPage;
+    private final EventCommands commands;
+    private final EventUnits units;
+    private final IntPredicate isInTreatedHome;
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
     private final List<IntervalRange> pauses;
-    private final IntervalRange compared;
-    private final Map<Integer, UnitSpan> spansByRepresentative = new ConcurrentHashMap<>();
 
     /** All events must be as of the same control index. */
     public EventParticipants(
@@ -96,7 +82,7 @@ public final class EventParticipants {
         this.registry = registry;
         pauses = EventWindow.listPauses(event, parameters);
         facts = parameters.resolveEventFacts();
-        compared = parameters.computeComparedRange();
+
         strata = Strata.fromDesign(event.design());
         treated = event.selectedDevices();
         participants = parameters.method() == BaselineMethod.CONTROL_GROUP
@@ -104,23 +90,9 @@ public final class EventParticipants {
                 : treated;
         separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
-        List<Command> commands = new ArrayList<>();
-        var times = new CommandTimes(event);
-        for (AssignmentChange change : event.changes()) {
-            String cause = UNDISCLOSED_CAUSES.contains(change.cause())
-                    ? "undisclosed"
-                    : AssignmentChange.formatCause(change.cause());
-            String curtailment = formatCommand("curtail", change.timeMillis(), change);
-            String release = formatCommand("release:" + cause, change.timeMillis(), change);
-            commands.add(new Command(change.addedDevices(), _ -> curtailment));
-            commands.add(new Command(change.releasedDevices(), deviceIndex -> {
-                long returnMillis = times.getReturnMillis(change, deviceIndex);
-                return parameters.resolveMethodVersion() < 3 || returnMillis == change.timeMillis()
-                        ? release
-                        : formatCommand("release:" + cause, returnMillis, change);
-            }));
-        }
-        commandsByPage = DevicePages.indexByPage(commands, Command::devices);
+        commands = new EventCommands(event, parameters);
+        units = new EventUnits(registry.getUnits(), strata);
+        isInTreatedHome = strata.createTreatedHomeFilter(registry.getUnits().getHomes(), treated);
         strataByPage = DevicePages.indexByPage(
                 IntStream.range(0, strata.getStratumCount()).boxed().toList(), strata::getMembers);
     }
@@ -152,8 +124,9 @@ public final class EventParticipants {
                 Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
     }
 
+    @Override
     public int countPages() {
-        return participants.isEmpty() ? 0 : participants.last() / PAGE_SIZE + 1;
+        return DevicePages.countPages(participants);
     }
 
     /**
@@ -162,6 +135,7 @@ public final class EventParticipants {
      * @param previousRows the same page of the preceding version. A device keeps the home, feeder, metering and unit that it
      *     had there, so that a later change of the registry does not move a payment. See also {@link SignedCredit}.
      */
+    @Override
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
         int firstIndex = pageIndex * PAGE_SIZE;
         int[] stratumIndexes = new int[PAGE_SIZE];
@@ -169,14 +143,7 @@ public final class EventParticipants {
         for (int stratum : strataByPage.get(firstIndex)) {
             forEachSlot(strata.getMembers(stratum), firstIndex, slot -> stratumIndexes[slot] = stratum);
         }
-        String[] histories = new String[PAGE_SIZE];
-        Arrays.fill(histories, "");
-        for (Command command : commandsByPage.get(firstIndex)) {
-            forEachSlot(command.devices, firstIndex, slot -> {
-                String description = command.describeForDevice.apply(firstIndex + slot);
-                histories[slot] = histories[slot].isEmpty() ? description : histories[slot] + " " + description;
-            });
-        }
+        String[] histories = commands.describePage(firstIndex);
         @Nullable Participant[] previous = new Participant[PAGE_SIZE];
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
@@ -191,6 +158,9 @@ public final class EventParticipants {
                         histories[slot],
                         timelines.get(slot),
                         previous[slot])));
+        page.removeIf(device -> !device.treated()
+                && previous[device.deviceIndex() - firstIndex] == null
+                && isInTreatedHome.test(device.deviceIndex()));
         return page;
     }
 
@@ -214,7 +184,7 @@ public final class EventParticipants {
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
-        addExclusions(unowned, intervalShares);
+        ownership.addExclusions(unowned, intervalShares);
         if (previous != null && previous.treated() && !excluded.isEmpty()) {
             List<IntervalRange> kept = SignedCredit.listKeptIntervals(
                     previous, excluded, shares.intervalShares(), parameters.countWindowIntervals());
@@ -223,7 +193,7 @@ public final class EventParticipants {
             remaining.removeAll(IntervalRange.toRangeSet(kept));
             excluded = IntervalRange.fromRangeSet(remaining);
         }
-        addExclusions(lost, intervalShares);
+        ownership.addExclusions(lost, intervalShares);
         boolean hasShares = parameters.resolveMethodVersion() >= 4;
         return new Participant(
                 member.deviceId(),
@@ -248,26 +218,7 @@ public final class EventParticipants {
     }
 
     private @Nullable UnitSpan findUnit(int deviceIndex, @Nullable Participant previous) {
-        if (previous != null) {
-            return previous.unit();
-        }
-        RandomizationUnits units = registry.getUnits();
-        if (!units.isGrouped(deviceIndex)) {
-            return null;
-        }
-        return spansByRepresentative.computeIfAbsent(units.findRepresentative(deviceIndex), first -> {
-            RoaringBitmap members = units.expandToUnits(RoaringBitmap.bitmapOf(first));
-            members.add(first);
-            return new UnitSpan(first, members.last());
-        });
-    }
-
-    private void addExclusions(List<IntervalRange> ranges, List<IntervalShare> shares) {
-        for (IntervalRange range : ranges) {
-            if (range.countIntervalsWithin(compared.start(), compared.end()) > 0) {
-                shares.add(IntervalShare.createExclusion(range));
-            }
-        }
+        return previous == null ? units.findUnit(deviceIndex) : previous.unit();
     }
 
     /** Covers the baseline days too, since the store can hold readings that only waited there for their owner. */
@@ -297,11 +248,7 @@ public final class EventParticipants {
         return ranges;
     }
 
-    private static String formatCommand(String name, long timeMillis, AssignmentChange change) {
-        return name + "@" + Instant.ofEpochMilli(timeMillis) + "#" + change.logIndex();
-    }
-
-    private static List<IntervalRange> mergeRanges(Iterable<IntervalRange> ranges) {
+    static List<IntervalRange> mergeRanges(Iterable<IntervalRange> ranges) {
         return Iterables.isEmpty(ranges) ? List.of() : IntervalRange.fromRangeSet(IntervalRange.toRangeSet(ranges));
     }
 }

@@ -91,6 +91,26 @@ final class IntervalOwnership {
         return bySlot;
     }
 
+    /** Returns one timeline of all {@code deviceIndexes}, or null if no other event has selected any. */
+    @Nullable
+    DeviceTimeline buildHomeTimeline(int[] deviceIndexes) {
+        var timeline = new DeviceTimeline();
+        otherExtents.forEach(extent -> extent.fillHomeTimeline(deviceIndexes, timeline));
+        if (timeline.getSelections().isEmpty()) {
+            return null;
+        }
+        ownExtent.fillHomeTimeline(deviceIndexes, timeline);
+        return timeline;
+    }
+
+    void addExclusions(List<IntervalRange> ranges, List<IntervalShare> shares) {
+        for (IntervalRange range : ranges) {
+            if (range.countIntervalsWithin(compared.start(), compared.end()) > 0) {
+                shares.add(IntervalShare.createExclusion(range));
+            }
+        }
+    }
+
     Shares divideIntervals(Member member, @Nullable DeviceTimeline timeline) {
         List<IntervalRange> excluded = new ArrayList<>();
         if (member.firstOffset > measured.start()) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.results.RegionalManifest.StratumSummary;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
     public enum Cause {
         /** The earlier version has no row for the device. */
         ROW_ADDED,
+        /** The source has changed, and another row has the shed. The figures of {@code after} are 0. */
+        ROW_REMOVED,
         /** More of the device's own readings have arrived. */
         READINGS_ADDED,
         READINGS_CORRECTED,
@@ -71,6 +75,31 @@ public record RowChange(@Nullable ResultRow before, ResultRow after, List<Cause>
                 changes.add(new RowChange(before, after, findCauses(earlier.manifest, before, later.manifest, after)));
             }
         }
+        // A home's row replaces those of all its devices.
+        Set<Integer> laterIndexes = later.rows.stream()
+                .map(ResultRow::participant)
+                .filter(Participant::treated)
+                .map(Participant::deviceIndex)
+                .collect(Collectors.toSet());
+        earlierRows.forEach((deviceIndex, before) -> {
+            if (before.participant().treated() && !laterIndexes.contains(deviceIndex)) {
+                var empty = new ResultRow(
+                        before.participant(),
+                        before.method(),
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of(),
+                        "",
+                        Set.of(),
+                        0,
+                        "",
+                        RampShed.NONE);
+                changes.add(new RowChange(before, empty, List.of(Cause.ROW_REMOVED)));
+            }
+        });
         return changes;
     }
 

@@ -121,6 +121,9 @@ final class PageVerifier {
         if (missingCount > 0) {
             device.flags.add(ResultFlag.MISSING_READINGS);
         }
+        if (participant.hasContradictedMeters()) {
+            device.flags.add(ResultFlag.CONTRADICTED_DEVICE_METERS);
+        }
         if (participant.hasRuntimeMetering()) {
             device.flags.add(ResultFlag.ESTIMATED_FROM_RUNTIME);
         }

@@ -39,6 +39,14 @@ public record Participant(
         @Nullable String program) {
     public static final String BATTERY_TYPE = "battery";
 
+    /** The {@code deviceType} and {@code metering} of a home, which has the identifier and index of its first device. */
+    public static final String HOME_TYPE = "home";
+
+    public static final String PREMISES_METERING = "premises";
+
+    /** The {@code metering} of a home whose devices report more energy than its revenue meter. */
+    public static final String CONTRADICTED_METERING = "premises_contradicts_devices";
+
     /** Describes a metered device that no control log knows, such as one from a readings file. */
     public static Participant createUnregistered(
             String deviceId, int deviceIndex, String deviceType, int stratum, boolean isTreated) {
@@ -77,6 +85,29 @@ public record Participant(
                 curtailedSpans,
                 newUnit,
                 program);
+    }
+
+    public Participant withMetering(String newMetering) {
+        return new Participant(
+                deviceId,
+                deviceIndex,
+                homeId,
+                feeder,
+                deviceType,
+                stratum,
+                treated,
+                commands,
+                excludedIntervals,
+                newMetering,
+                handoverSeconds,
+                intervalShares,
+                curtailedSpans,
+                unit,
+                program);
+    }
+
+    public boolean hasContradictedMeters() {
+        return CONTRADICTED_METERING.equals(metering);
     }
 
     public UnitSpan resolveUnit() {

@@ -37,7 +37,9 @@ public enum ResultFlag {
     /** A long row extends beyond the window, and the device is verified over all of it. */
     EXTENDED_WINDOW,
     /** The device has neither controls nor history, and its baseline is its mean in the hour before the event. */
-    METER_BEFORE;
+    METER_BEFORE,
+    /** The home's devices report more energy in the window than its revenue meter does. */
+    CONTRADICTED_DEVICE_METERS;
 
     private final String externalName = EnumNames.formatConstant(this);
 

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     mean; a stratum with fewer reporting controls is flagged
  * @param methodVersion the version of the methods' definitions; null for version 1
  * @param event null in method version 1
+ * @param source null for the devices' own meters
  */
 public record VerificationParameters(
         BaselineMethod method,
@@ -35,7 +36,8 @@ public record VerificationParameters(
         int lookBackDays,
         int minimumControlCount,
         @Nullable Integer methodVersion,
-        @Nullable EventFacts event) {
+        @Nullable EventFacts event,
+        @Nullable MeterSource source) {
     /** The method version of every new result. */
     public static final int METHOD_VERSION = 4;
 
@@ -65,6 +67,7 @@ public record VerificationParameters(
                 methodVersion == null || (methodVersion >= 2 && methodVersion <= METHOD_VERSION),
                 "method_version=%s is unknown to this release",
                 methodVersion);
+        source = source == MeterSource.DEVICES ? null : source;
         holidays = ImmutableSortedSet.copyOf(holidays).asList();
         eventDays = ImmutableSortedSet.copyOf(eventDays).asList();
     }
@@ -91,7 +94,8 @@ public record VerificationParameters(
                 lookBackDays,
                 minimumControlCount,
                 METHOD_VERSION,
-                EventFacts.NONE);
+                EventFacts.NONE,
+                /* source= */ null);
     }
 
     public VerificationParameters withLookBackDays(int days) {
@@ -110,7 +114,8 @@ public record VerificationParameters(
                 lookBackDays,
                 minimumControlCount,
                 methodVersion,
-                event);
+                event,
+                source);
     }
 
     public VerificationParameters withEventFacts(EventFacts facts) {
@@ -128,6 +133,14 @@ public record VerificationParameters(
 
     public int resolveMethodVersion() {
         return methodVersion == null ? 1 : methodVersion;
+    }
+
+    public MeterSource resolveSource() {
+        return source == null ? MeterSource.DEVICES : source;
+    }
+
+    public SettlementMethod resolveSettlementMethod() {
+        return new SettlementMethod(resolveSource(), method);
     }
 
     public EventFacts resolveEventFacts() {
@@ -225,6 +238,7 @@ public record VerificationParameters(
                 days,
                 minimumControlCount,
                 methodVersion,
-                facts);
+                facts,
+                source);
     }
 }

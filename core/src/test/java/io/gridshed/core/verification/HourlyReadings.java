@@ -96,7 +96,8 @@ final class HourlyReadings {
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
                 minimumControlCount,
                 usesFirstMethodVersion ? null : VerificationParameters.METHOD_VERSION,
-                usesFirstMethodVersion ? null : eventFacts);
+                usesFirstMethodVersion ? null : eventFacts,
+                /* source= */ null);
         return InMemoryResult.computeResult(parameters, participants, new InMemoryReadings(readings));
     }
 

@@ -1,6 +1,7 @@
 package io.gridshed.region.results;
 
 import io.gridshed.core.readings.ReadingBlock;
+import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ReadingLoader;
@@ -21,6 +22,7 @@ final class PageLoader implements ReadingLoader {
 
     private final StoredReadings readings;
     private final RoaringBitmap devices = new RoaringBitmap();
+    private final ReadingSource source;
     private final Semaphore cacheBudget;
     private final Map<BlockKey, ReadingBlock> cachedBlocks = new HashMap<>();
 
@@ -28,6 +30,7 @@ final class PageLoader implements ReadingLoader {
     PageLoader(StoredReadings readings, List<Participant> participants, Semaphore cacheBudget) {
         this.readings = readings;
         this.cacheBudget = cacheBudget;
+        source = readings.selectSource(participants);
         participants.forEach(participant -> devices.add(participant.deviceIndex()));
     }
 
@@ -39,6 +42,7 @@ final class PageLoader implements ReadingLoader {
             // A whole range is addressed without a search.
             boolean isDense = devices.getCardinality() > Verifier.PAGE_SIZE / 4;
             block = readings.loadReadings(
+                    source,
                     firstDeviceIndex,
                     endDeviceIndex,
                     isDense ? null : devices.selectRange(firstDeviceIndex, endDeviceIndex),

@@ -1,6 +1,7 @@
 package io.gridshed.region.results;
 
 import io.gridshed.client.http.ProblemType;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.region.control.ControlPlane;
@@ -30,7 +31,12 @@ public final class RegionResults implements AutoCloseable {
 
     /** @param log the readings log, whose result entries {@code store} applies */
     public static RegionResults startResults(
-            NodeContext context, ControlPlane control, ReadingSource source, ReplicatedLog log, ResultStore store) {
+            NodeContext context,
+            ControlPlane control,
+            ReadingSource source,
+            PremisesSource premises,
+            ReplicatedLog log,
+            ResultStore store) {
         ResultSettings settings = context.config().getSettings("results", ResultSettings.class, ResultSettings.DEFAULT);
         var publisher = new VersionPublisher(
                 context.runtime(),
@@ -39,12 +45,14 @@ public final class RegionResults implements AutoCloseable {
                 context.secrets().readResultsKey(context.node().site()),
                 control,
                 source,
+                premises,
                 log,
                 store);
-        var reader = new VersionReader(store, source, control.getState().getRegistry());
+        var reader =
+                new VersionReader(store, source, premises, control.getState().getRegistry());
         var results = new RegionResults(
                 publisher, new ResultService(control, log, reader, publisher), context.createTaskRunner());
-        var scheduler = new VersionScheduler(settings, control, source, store, publisher, results.tasks);
+        var scheduler = new VersionScheduler(settings, control, source, premises, store, publisher, results.tasks);
         results.tasks.repeatTask(VersionScheduler.TASK_NAME, SCHEDULING_INTERVAL, scheduler::publishDueVersions);
         return results;
     }

@@ -5,7 +5,7 @@ import com.google.common.collect.Iterables;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.results.proto.SignedDocument;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
@@ -56,7 +56,7 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
         answerCall(
                 response,
                 () -> compressResponse(
-                        publisher.computeView(request.getEventId(), BaselineMethod.parseName(request.getMethod()))));
+                        publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
     }
 
     @Override

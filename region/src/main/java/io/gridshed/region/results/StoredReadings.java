@@ -1,22 +1,44 @@
 package io.gridshed.region.results;
 
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.readings.ReadingsExpiredException;
 import io.gridshed.core.results.proto.TimeRange;
 import io.gridshed.core.verification.IntervalRange;
-import io.gridshed.core.verification.ReadingLoader;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The reading store as of one index, addressed by the interval offsets of one event. */
-record StoredReadings(ReadingSource source, long readingsIndex, VerificationParameters parameters)
-        implements ReadingLoader {
+record StoredReadings(
+        ReadingSource deviceSource, PremisesSource premises, long readingsIndex, VerificationParameters parameters) {
+    /** Returns the source that has the readings of {@code participants}, by their indexes. */
+    ReadingSource selectSource(List<Participant> participants) {
+        if (parameters.resolveSource() == MeterSource.DEVICES) {
+            return deviceSource;
+        }
+        Map<Integer, String> homeIds =
+                participants.stream().collect(Collectors.toMap(Participant::deviceIndex, Participant::homeId));
+        return premises.createHomeSource(parameters.intervalSeconds(), index -> homeIds.getOrDefault(index, ""));
+    }
+
+    /** Returns an upper bound on the index of the last entry that changed an input. */
+    long findLastChangeIndex() {
+        ReadingSource source = selectSource(List.of());
+        return listInputRanges(parameters).stream()
+                .mapToLong(range -> source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()))
+                .max()
+                .orElse(0);
+    }
 
     /** Returns the times of all readings that a result with {@code parameters} can depend on, or that can replace one of its long rows. */
     static List<TimeRange> listInputRanges(VerificationParameters parameters) {
@@ -32,14 +54,10 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
                         .toList();
     }
 
-    @Override
-    public @Nullable ReadingBlock loadReadings(int firstDeviceIndex, int endDeviceIndex, IntervalRange intervals) {
-        return loadReadings(firstDeviceIndex, endDeviceIndex, /* selectedDevices= */ null, intervals);
-    }
-
     /** @param selectedDevices see {@link ReadingQuery} */
     @Nullable
     ReadingBlock loadReadings(
+            ReadingSource source,
             int firstDeviceIndex,
             int endDeviceIndex,
             @Nullable RoaringBitmap selectedDevices,
@@ -72,16 +90,16 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
                                 .toList()))
                 .limitLookBack();
         if (limited.parameters.lookBackDays() < parameters.lookBackDays()
-                && !(parameters.method() == settled.method()
+                && !(parameters.resolveSettlementMethod().equals(settled.resolveSettlementMethod())
                         && limited.parameters.lookBackDays() >= settled.lookBackDays())
                 && !new Verifier(limited.parameters).hasFullSelection()) {
             throw new ReadingsExpiredException(
                     "method=%s needs baseline days that retention has deleted: its readings reach back %d of look_back_days=%d. The settlement keeps method=%s"
                             .formatted(
-                                    parameters.method(),
+                                    parameters.resolveSettlementMethod(),
                                     limited.parameters.lookBackDays(),
                                     parameters.lookBackDays(),
-                                    settled.method()));
+                                    settled.resolveSettlementMethod()));
         }
         return limited;
     }
@@ -106,11 +124,12 @@ record StoredReadings(ReadingSource source, long readingsIndex, VerificationPara
 
     private void checkRetained() {
         listInputRanges(parameters, 0)
-                .forEach(range -> source.readBlock(createQuery(0, 0, /* selectedDevices= */ null, range)));
+                .forEach(range ->
+                        selectSource(List.of()).readBlock(createQuery(0, 0, /* selectedDevices= */ null, range)));
     }
 
     private StoredReadings withParameters(VerificationParameters newParameters) {
-        return new StoredReadings(source, readingsIndex, newParameters);
+        return new StoredReadings(deviceSource, premises, readingsIndex, newParameters);
     }
 
     private ReadingQuery createQuery(

@@ -1,15 +1,19 @@
 package io.gridshed.region.results;
 
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.SealedEvents;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.results.LostPeriod;
 import io.gridshed.core.results.LostResults;
+import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.ResultSettings;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.node.NodeRuntime;
@@ -113,12 +117,16 @@ final class VersionCalculator implements AutoCloseable {
             StoredReadings readings,
             @Nullable PublishedVersion previous,
             Consumer<ComputedVersion.Page> pageConsumer) {
-        var participants = new EventParticipants(
-                cut.event,
-                cut.otherEvents,
-                control.getState().getRegistry(),
-                readings.parameters(),
-                cut.lost.listCreditedIntervals(readings.parameters()));
+        DeviceRegistry registry = control.getState().getRegistry();
+        VerificationParameters parameters = readings.parameters();
+        var credited = cut.lost.listCreditedIntervals(parameters);
+        ParticipantPages participants = parameters.resolveSource() == MeterSource.PREMISES
+                ? new MeterComparison(
+                        runtime.runComputation(
+                                () -> new HomeParticipants(cut.event, cut.otherEvents, registry, parameters, credited)),
+                        readings,
+                        registry)
+                : new EventParticipants(cut.event, cut.otherEvents, registry, parameters, credited);
         try (var computation = new VersionComputation(participants, readings, previous, workers)) {
             do {
                 runtime.runComputation(computation::takePages).forEach(pageConsumer);
@@ -147,9 +155,10 @@ final class VersionCalculator implements AutoCloseable {
         return event;
     }
 
-    VerificationParameters createParameters(ControlCut cut, BaselineMethod method, List<PublishedVersion> versions) {
+    VerificationParameters createParameters(
+            ControlCut cut, SettlementMethod method, int gridSeconds, List<PublishedVersion> versions) {
         RegionEvent event = cut.event;
-        EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
+        EventWindow window = EventWindow.computeWindow(event, gridSeconds);
         Instant windowStart = Instant.ofEpochMilli(window.startMillis());
         LocalDate eventDate = LocalDate.ofInstant(windowStart, region.timeZone());
         // The previous day's window then reaches into the event's own date.
@@ -167,10 +176,10 @@ final class VersionCalculator implements AutoCloseable {
                 .toList();
 
         return new VerificationParameters(
-                method,
+                method.method(),
                 windowStart,
                 Instant.ofEpochMilli(window.endMillis()),
-                intervalSeconds,
+                gridSeconds,
                 region.timeZone(),
                 region.holidays().stream()
                         .filter(date -> isInLookBack(date, eventDate))
@@ -182,7 +191,8 @@ final class VersionCalculator implements AutoCloseable {
                         .orElse(VerificationParameters.MAX_LOOK_BACK_DAYS),
                 settings.minimumControlCount(),
                 VerificationParameters.METHOD_VERSION,
-                EventParticipants.describeEvent(event, intervalSeconds, control.getRegionTimeMillis()));
+                EventParticipants.describeEvent(event, gridSeconds, control.getRegionTimeMillis()),
+                method.source());
     }
 
     /** Other dates stay out of the parameters, so that they cause no new version. */

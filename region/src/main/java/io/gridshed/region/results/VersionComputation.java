@@ -2,8 +2,8 @@ package io.gridshed.region.results;
 
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Bytes;
-import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.MerkleTree;
+import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.ResultSummary;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ControlSums;
@@ -28,7 +28,7 @@ final class VersionComputation implements AutoCloseable {
 
     private static final int PAGES_PER_CALL = 8;
 
-    private final EventParticipants participants;
+    private final ParticipantPages participants;
     private final StoredReadings readings;
     private final @Nullable PublishedVersion previous;
     private final ForkJoinPool workers;
@@ -39,7 +39,7 @@ final class VersionComputation implements AutoCloseable {
     private List<ControlSums> controlSums = List.of();
 
     VersionComputation(
-            EventParticipants participants,
+            ParticipantPages participants,
             StoredReadings readings,
             @Nullable PublishedVersion previous,
             ForkJoinPool workers) {

@@ -5,7 +5,10 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
+import io.gridshed.core.results.Coverage;
+import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.results.Manifest;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
@@ -13,11 +16,13 @@ import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultSummary;
+import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.results.proto.ResultEntryOutcome;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.readings.ReadingsStateMachine;
@@ -54,6 +59,7 @@ final class VersionPublisher implements AutoCloseable {
     private final PrivateKey signingKey;
     private final ControlPlane control;
     private final ReadingSource source;
+    private final PremisesSource premises;
     private final ReplicatedLog log;
     private final ResultStore store;
     private final ReentrantLock attemptLock = new ReentrantLock(true);
@@ -65,6 +71,7 @@ final class VersionPublisher implements AutoCloseable {
             PrivateKey signingKey,
             ControlPlane control,
             ReadingSource source,
+            PremisesSource premises,
             ReplicatedLog log,
             ResultStore store) {
         calculator = new VersionCalculator(runtime, region, settings, control, source.getIntervalSeconds());
@@ -73,6 +80,7 @@ final class VersionPublisher implements AutoCloseable {
         this.signingKey = signingKey;
         this.control = control;
         this.source = source;
+        this.premises = premises;
         this.log = log;
         this.store = store;
     }
@@ -109,17 +117,18 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     /** Computes the figures that a version with {@code method} would have, and commits nothing. */
-    RegionalView computeView(String eventId, BaselineMethod method) {
+    RegionalView computeView(String eventId, SettlementMethod method) {
         return runExclusively(eventId, () -> {
             VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
             PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
             long readingsIndex = log.readBarrier().join();
-            StoredReadings readings = new StoredReadings(
-                            source, readingsIndex, calculator.createParameters(cut, method, store.getVersions(eventId)))
+            StoredReadings readings = new StoredReadings(source, premises, readingsIndex, createParameters(cut, method))
                     .limitToRetained(
                             previous == null ? null : previous.getManifest().parameters());
-            ResultSummary summary =
-                    calculator.computeVersion(cut, readings, previous, _ -> {}).summary();
+            ResultSummary summary = calculator
+                    .computeVersion(cut, readings, findNewestVersion(eventId, method.source()), _ -> {})
+                    .summary();
+            checkPremisesReadings(readings, summary.computeTotals());
             return new RegionalView(
                     region.name(),
                     new RegionalManifest.Cut(cut.controlIndex(), readingsIndex),
@@ -198,15 +207,13 @@ final class VersionPublisher implements AutoCloseable {
         VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
         PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
         RegionalManifest previousManifest = previous == null ? null : previous.getManifest();
-        VerificationParameters requested =
-                calculator.createParameters(cut, selectMethod(request, previousManifest), store.getVersions(eventId));
+        VerificationParameters requested = createParameters(cut, selectMethod(request, previousManifest));
         // Decided before the cut, so that a final version holds every reading that arrived in time.
-        ResultStage stage =
-                cut.event().isOpen() ? ResultStage.PROVISIONAL : determineStage(requested, previousManifest);
+        ResultStage stage = cut.event().isOpen() ? ResultStage.PROVISIONAL : determineStage(cut, previousManifest);
 
         // Retention cannot remove the inputs once this entry has applied, so availability is checked afterwards.
         long attemptId = beginAttempt(request, requested);
-        StoredReadings readings = new StoredReadings(source, attemptId, requested)
+        StoredReadings readings = new StoredReadings(source, premises, attemptId, requested)
                 .limitToRetained(previousManifest == null ? null : previousManifest.parameters());
         VerificationParameters parameters = readings.parameters();
         var parts = new PartWriter(
@@ -216,7 +223,7 @@ final class VersionPublisher implements AutoCloseable {
         ComputedVersion content = calculator.computeVersion(
                 cut,
                 readings,
-                previous,
+                findNewestVersion(eventId, parameters.resolveSource()),
                 page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
         String rowsRoot = content.computeRowsRoot();
         if (previous != null
@@ -266,12 +273,42 @@ final class VersionPublisher implements AutoCloseable {
         return attemptId;
     }
 
-    private BaselineMethod selectMethod(VersionRequest request, @Nullable RegionalManifest previous) {
-        BaselineMethod settled =
-                previous == null ? settings.method() : previous.parameters().method();
-        BaselineMethod requested =
-                request.getMethod().isEmpty() ? settled : BaselineMethod.parseName(request.getMethod());
-        if (requested == settled || request.getMethodUse() == MethodUse.METHOD_USE_CHANGE) {
+    private VerificationParameters createParameters(VersionCalculator.ControlCut cut, SettlementMethod method) {
+        int gridSeconds =
+                method.source() == MeterSource.PREMISES ? premises.getIntervalSeconds() : source.getIntervalSeconds();
+        return calculator.createParameters(
+                cut, method, gridSeconds, store.getVersions(cut.event().getEventId()));
+    }
+
+    private @Nullable PublishedVersion findNewestVersion(String eventId, MeterSource meterSource) {
+        return store.getVersions(eventId).reversed().stream()
+                .filter(version -> version.getManifest().parameters().resolveSource() == meterSource)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The center changes a method only after each region's view, so this also keeps an early request from settling on no readings. */
+    private void checkPremisesReadings(StoredReadings readings, ResultTotals totals) {
+        Coverage coverage = Objects.requireNonNull(totals.coverage());
+        VerificationParameters parameters = readings.parameters();
+        if (parameters.resolveSource() == MeterSource.PREMISES
+                && coverage.expectedIntervalCount() > 0
+                && coverage.measuredIntervalCount() == 0) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            "No treated home in region=%s has premises readings and a baseline from %s to %s. Import the meters and their readings first"
+                                    .formatted(region.name(), parameters.windowStart(), parameters.windowEnd()))
+                    .asRuntimeException();
+        }
+    }
+
+    private SettlementMethod selectMethod(VersionRequest request, @Nullable RegionalManifest previous) {
+        SettlementMethod settled = previous == null
+                ? new SettlementMethod(MeterSource.DEVICES, settings.method())
+                : previous.parameters().resolveSettlementMethod();
+        SettlementMethod requested =
+                request.getMethod().isEmpty() ? settled : SettlementMethod.parseName(request.getMethod());
+        if (requested.equals(settled) || request.getMethodUse() == MethodUse.METHOD_USE_CHANGE) {
             return requested;
         }
         if (request.getMethodUse() == MethodUse.METHOD_USE_INITIAL) {
@@ -300,12 +337,13 @@ final class VersionPublisher implements AutoCloseable {
                 : "; retention limits the look-back to %d days".formatted(retained.lookBackDays());
     }
 
-    private ResultStage determineStage(VerificationParameters parameters, @Nullable RegionalManifest previous) {
+    private ResultStage determineStage(VersionCalculator.ControlCut cut, @Nullable RegionalManifest previous) {
         if (previous != null && previous.stage() != ResultStage.PROVISIONAL) {
             return ResultStage.RESTATEMENT;
         }
-        long finalMillis =
-                parameters.windowEnd().plusSeconds(settings.finalDelayS()).toEpochMilli();
+        long finalMillis = EventWindow.computeWindow(cut.event(), source.getIntervalSeconds())
+                        .endMillis()
+                + settings.finalDelayS() * 1000L;
         return control.getRegionTimeMillis() >= finalMillis ? ResultStage.FINAL : ResultStage.PROVISIONAL;
     }
 

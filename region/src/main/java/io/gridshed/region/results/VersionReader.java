@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.DeviceProof;
 import io.gridshed.core.results.MerkleTree;
@@ -15,6 +16,7 @@ import io.gridshed.core.results.RowChange;
 import io.gridshed.core.results.RowChange.VersionPage;
 import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ControlSums;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.core.verification.Verifier;
@@ -28,7 +30,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Reads pages, differences and proofs of published versions. Callers complete a read barrier first. */
-record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry registry) {
+record VersionReader(ResultStore store, ReadingSource source, PremisesSource premises, DeviceRegistry registry) {
     /** Returns the {@link ResultResponses} record of the requested view. */
     Record readPage(ReadPageRequest request) {
         PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
@@ -63,7 +65,7 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
 
     DeviceProof createProof(ProofRequest request) {
         PublishedVersion version = getVersion(request.getEventId(), request.getVersion(), request.getExpectedHash());
-        int deviceIndex = registry.findDeviceIndex(request.getDeviceId());
+        int deviceIndex = findRowIndex(version, registry.findDeviceIndex(request.getDeviceId()));
         int pageIndex = deviceIndex / Verifier.PAGE_SIZE;
         List<ResultRow> rows = deviceIndex == DeviceIdTable.NOT_FOUND ? List.of() : version.readRows(pageIndex);
         int rowIndex = Iterables.indexOf(rows, row -> row.participant().deviceIndex() == deviceIndex);
@@ -88,6 +90,24 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
                 path);
     }
 
+    /** Returns the {@code device_index} of the row that has the device. A home's row is at or before each of its participants. */
+    private int findRowIndex(PublishedVersion version, int deviceIndex) {
+        RegionalManifest manifest = version.getManifest();
+        if (deviceIndex == DeviceIdTable.NOT_FOUND || manifest.parameters().resolveSource() == MeterSource.DEVICES) {
+            return deviceIndex;
+        }
+        String homeId =
+                registry.getCurtailedRecord(manifest.eventId(), deviceIndex).getHomeId();
+        for (int pageIndex = deviceIndex / Verifier.PAGE_SIZE; pageIndex >= 0 && !homeId.isEmpty(); pageIndex--) {
+            for (ResultRow row : version.readRows(pageIndex)) {
+                if (row.participant().homeId().equals(homeId)) {
+                    return row.participant().deviceIndex();
+                }
+            }
+        }
+        return deviceIndex;
+    }
+
     /**
      * Recomputes published rows at their cut, and fails rather than return evidence that does not match them. The list computes
      * each element when it is read, so read it once, in order.
@@ -95,7 +115,7 @@ record VersionReader(ResultStore store, ReadingSource source, DeviceRegistry reg
     private List<Explanation> explainRows(PublishedVersion version, List<ResultRow> rows, List<ControlSums> sums) {
         RegionalManifest manifest = version.getManifest();
         List<Participant> devices = rows.stream().map(ResultRow::participant).toList();
-        var readings = new StoredReadings(source, manifest.cut().readingsIndex(), manifest.parameters());
+        var readings = new StoredReadings(source, premises, manifest.cut().readingsIndex(), manifest.parameters());
         Function<Participant, Explanation> explainer = new Verifier(manifest.parameters())
                 .createExplainer(devices, new PageLoader(readings, devices, new Semaphore(0)), sums);
         return Lists.transform(rows, row -> {

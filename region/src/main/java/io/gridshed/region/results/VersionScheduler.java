@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.dispatch.Strata;
+import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.region.EventHistory;
 import io.gridshed.core.region.RegionEvent;
@@ -60,6 +61,7 @@ final class VersionScheduler {
     private final ResultSettings settings;
     private final ControlPlane control;
     private final ReadingSource source;
+    private final PremisesSource premises;
     private final ResultStore store;
     private final VersionPublisher publisher;
     private final TaskRunner tasks;
@@ -73,12 +75,14 @@ final class VersionScheduler {
             ResultSettings settings,
             ControlPlane control,
             ReadingSource source,
+            PremisesSource premises,
             ResultStore store,
             VersionPublisher publisher,
             TaskRunner tasks) {
         this.settings = settings;
         this.control = control;
         this.source = source;
+        this.premises = premises;
         this.store = store;
         this.publisher = publisher;
         this.tasks = tasks;
@@ -303,10 +307,8 @@ final class VersionScheduler {
         if (!isProvisionalDue && Math.abs(nowMillis - lastMillis) < settings.restatementIntervalS() * 1000L) {
             return null;
         }
-        long changeIndex = StoredReadings.listInputRanges(newest.parameters()).stream()
-                .mapToLong(range -> source.getLastChangeIndex(range.getStartMillis(), range.getEndMillis()))
-                .max()
-                .orElse(0);
+        long changeIndex = new StoredReadings(source, premises, newest.cut().readingsIndex(), newest.parameters())
+                .findLastChangeIndex();
         if (changeIndex > Math.max(lastCheck.readingsIndex, newest.cut().readingsIndex())) {
             return new DueVersion("Late or corrected readings have arrived", new Check(nowMillis, changeIndex));
         }

@@ -267,7 +267,8 @@ class MovedPaymentsTest {
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
                 30,
                 VerificationParameters.METHOD_VERSION,
-                EventParticipants.describeEvent(event, 60, cell.getRegionTimeMillis()));
+                EventParticipants.describeEvent(event, 60, cell.getRegionTimeMillis()),
+                /* source= */ null);
         ReadingLoader loader =
                 (firstDeviceIndex, endDeviceIndex, intervals) -> cell.readings.readBlock(new ReadingQuery(
                         cell.log.readBarrier().join(),

@@ -47,7 +47,7 @@ import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
 import io.gridshed.core.results.proto.SignedDocument;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.region.control.ControlStateMachine;
 import io.gridshed.replication.MessageFiles;
@@ -309,7 +309,11 @@ final class AgingSites implements AutoCloseable {
                     default -> INTERVAL_SECONDS;
                 });
         var readings = new StoredReadings(
-                emptySource, Long.MAX_VALUE, calculator.createParameters(cut, BaselineMethod.CONTROL_GROUP, List.of()));
+                emptySource,
+                /* premises= */ null,
+                Long.MAX_VALUE,
+                calculator.createParameters(
+                        cut, SettlementMethod.parseName("control_group"), emptySource.getIntervalSeconds(), List.of()));
         checkState(calculator
                         .computeVersion(cut, readings, null, _ -> {})
                         .summary()

@@ -102,7 +102,7 @@ final class VerifierBenchmark {
                 var workers = new ForkJoinPool(Integer.parseInt(arguments[1]))) {
             storeReadings(store, deviceCount, windowIntervalCount);
             store.captureSnapshot().writeTo(Files.createDirectory(directory.resolve("snapshot")));
-            var readings = new StoredReadings(new StoreSource(store), Long.MAX_VALUE, parameters);
+            var readings = new StoredReadings(new StoreSource(store), /* premises= */ null, Long.MAX_VALUE, parameters);
             for (int run = 1; run <= 3; run++) {
                 long startCpuNanos = system.getProcessCpuTime();
                 Stopwatch stopwatch = Stopwatch.createStarted();

@@ -1,14 +1,14 @@
 package io.gridshed.server.results;
 
-import io.gridshed.client.results.ResultResponses;
-import io.gridshed.core.verification.ResultRow;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.results.ResultRequest;
+import io.gridshed.client.results.ResultResponses;
 import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.SignedManifest;
 import io.gridshed.core.results.proto.SignedDocument;
+import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.proto.CompressedJson;
@@ -91,9 +91,14 @@ public final class RegionResultsClient {
 
     /** Fails with NOT_FOUND if the region has lost {@code version}. */
     public List<ResultRow> readRows(PublishedManifest<RegionalManifest> version, int pageIndex) {
-        var request = ReadPageRequest.newBuilder().setEventId(version.manifest().eventId()).setVersion(version.manifest().version())
-                .setExpectedHash(version.hash()).setPageIndex(pageIndex).build();
-        return ResultEncoding.decompressJson(readPageJson(request), ResultResponses.Rows.class).rows();
+        var request = ReadPageRequest.newBuilder()
+                .setEventId(version.manifest().eventId())
+                .setVersion(version.manifest().version())
+                .setExpectedHash(version.hash())
+                .setPageIndex(pageIndex)
+                .build();
+        return ResultEncoding.decompressJson(readPageJson(request), ResultResponses.Rows.class)
+                .rows();
     }
 
     ByteString readPageJson(ReadPageRequest request) {

@@ -4,6 +4,7 @@ import com.google.common.math.Stats;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.simulator.dispatch.VerifiedLoop.Comparison;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,10 +17,15 @@ import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Compares verified totals with the truth over many seeds, for events that the real planner runs in simulated time. */
-record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
+record EventAccuracyStudy(
+        Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds, MeterSource source) {
     private static final int RUN_SECONDS = 1500;
     private static final int FEEDER_EXTRA_WATTS = 600;
     private static final int MISSING_PERCENT = 5;
+
+    EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, int intervalSeconds) {
+        this(timeline, fleet, deviceCount, intervalSeconds, MeterSource.DEVICES);
+    }
 
     /** Every request falls inside an interval of 60 s or 300 s. */
     enum Timeline {
@@ -76,17 +82,21 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
         }
     }
 
-    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds, seed count and, optionally, the first seed. */
+    /** Arguments: timeline, fleet ({@code physical}, {@code steady} or {@code field}), device count, interval in seconds, seed count and, optionally, the first seed and a source. With a source, the devices share homes. */
     public static void main(String[] arguments) {
+        LoopFleet fleet = switch (arguments[1]) {
+            case "steady" -> LoopFleet.STEADY;
+            case "physical" -> LoopFleet.PHYSICAL;
+            default -> FieldFleet.createVariant(arguments[1], 1);
+        };
         var study = new EventAccuracyStudy(
                 Timeline.valueOf(arguments[0].toUpperCase(Locale.ROOT)),
-                switch (arguments[1]) {
-                    case "steady" -> LoopFleet.STEADY;
-                    case "physical" -> LoopFleet.PHYSICAL;
-                    default -> FieldFleet.createVariant(arguments[1], 1);
-                },
+                arguments.length > 6 ? fleet.withHomes() : fleet,
                 Integer.parseInt(arguments[2]),
-                Integer.parseInt(arguments[3]));
+                Integer.parseInt(arguments[3]),
+                arguments.length > 6
+                        ? MeterSource.valueOf(arguments[6].toUpperCase(Locale.ROOT))
+                        : MeterSource.DEVICES);
         List<Outcome> outcomes = study.runTrials(
                 arguments.length > 5 ? Long.parseLong(arguments[5]) : 1, Integer.parseInt(arguments[4]));
         for (int index = 0; index < outcomes.size(); index++) {
@@ -141,8 +151,8 @@ record EventAccuracyStudy(Timeline timeline, LoopFleet fleet, int deviceCount, i
     private List<Comparison> runTrial(long seed) {
         var verified = new VerifiedLoop(fleet, deviceCount, seed);
         runTimeline(verified.loop, verified.region);
-        verified.loop.runUntil(RUN_SECONDS);
-        return verified.verifyEvents(intervalSeconds, readings -> distortReadings(readings, verified.region));
+        verified.loop.runUntil(Math.ceilDiv(RUN_SECONDS, intervalSeconds) * intervalSeconds);
+        return verified.verifyEvents(intervalSeconds, source, readings -> distortReadings(readings, verified.region));
     }
 
     /** Changes the readings in a way that leaves the true shed as it is. */

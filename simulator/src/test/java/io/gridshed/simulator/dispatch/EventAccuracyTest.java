@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.simulator.dispatch.EventAccuracyStudy.Timeline;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class EventAccuracyTest {
@@ -36,6 +38,20 @@ class EventAccuracyTest {
                     assertThat((double) totals.ramps().rampOutShedWh()).isCloseTo(trial.trueRampOutWh(), rampTolerance);
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LATE_DEVICES,DEVICES", "DISPLACING,DEVICES", "LATE_DEVICES,PREMISES", "DISPLACING,PREMISES"})
+    void verifiesDevicesThatShareHomes(Timeline timeline, MeterSource source) {
+        for (var outcome :
+                new EventAccuracyStudy(timeline, LoopFleet.STEADY.withHomes(), 9000, 300, source).runTrials(1)) {
+            VerifiedLoop.Comparison trial = outcome.trials().getFirst();
+            assertThat((double) trial.totals().shedWh())
+                    .isCloseTo(
+                            trial.trueShedWh(),
+                            within(3.5 * (double) trial.totals().standardErrorWh()));
+            assertThat((double) trial.totals().standardErrorWh()).isLessThan(0.1 * trial.trueShedWh());
         }
     }
 

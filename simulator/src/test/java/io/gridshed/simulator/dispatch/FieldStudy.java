@@ -14,18 +14,19 @@ import java.util.stream.IntStream;
 final class FieldStudy {
     private FieldStudy() {}
 
-    /** Arguments: VARIANT[,VARIANT] DEVICE_COUNT FIRST_SEED LAST_SEED, then any of {@code failover}, {@code history} and {@code trace}. */
+    /** Arguments: VARIANT[,VARIANT] DEVICE_COUNT FIRST_SEED LAST_SEED, then any of {@code failover}, {@code history}, {@code homes} and {@code trace}. */
     static void main(String[] arguments) {
         int deviceCount = Integer.parseInt(arguments[1]);
         List<String> options = List.of(arguments).subList(4, arguments.length);
         Set<FieldHold.Option> runOptions = options.stream()
-                .filter(option -> !option.equals("trace"))
+                .filter(option -> !option.equals("trace") && !option.equals("homes"))
                 .map(option -> FieldHold.Option.valueOf(option.toUpperCase(Locale.ROOT)))
                 .collect(Collectors.toSet());
         for (String variant : Splitter.on(',').split(arguments[0])) {
             for (int seed = Integer.parseInt(arguments[2]); seed <= Integer.parseInt(arguments[3]); seed++) {
                 LoopFleet fleet = FieldFleet.createVariant(variant, seed);
-                FieldHold run = FieldHold.runTimeline(fleet, deviceCount, seed, runOptions);
+                FieldHold run = FieldHold.runTimeline(
+                        options.contains("homes") ? fleet.withHomes() : fleet, deviceCount, seed, runOptions);
                 double[] errors = run.getSteadyErrors();
                 System.out.printf(
                         "%s seed=%d non_responders=%.0f%% zero_meters=%.0f%% peak=%.1f%% dip=%.1f%% error_after_5_min=%.1f%% minutes_within_2=%d/%d minutes_within_5=%d bias=%.1f%% selected=%.1f%% silent_error=%s alarms=%s%n",

@@ -22,7 +22,11 @@ record LoopFleet(
         BehaviorSettings behavior,
         MeterSettings meters,
         double zeroThermostatFraction,
-        LoopCloud.Mix clouds) {
+        LoopCloud.Mix clouds,
+        boolean hasHomes) {
+    /** The homes of nine consecutive devices: 1.5 devices per home. */
+    private static final int[] HOME_OFFSETS = {0, 0, 0, 3, 3, 5, 6, 7, 8};
+
     private static final Map<DeviceType, DeviceTypeSettings> PEAK_EVENT_TYPES = Map.of(
             DeviceType.THERMOSTAT, new DeviceTypeSettings(0.55, 1.6, 0.32, 0.1, 1.0),
             DeviceType.WATER_HEATER, new DeviceTypeSettings(0.30, 4.0, 4.0, 0.1, 0.08),
@@ -86,11 +90,29 @@ record LoopFleet(
             BehaviorSettings behavior,
             MeterSettings meters,
             double zeroThermostatFraction) {
-        this(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, LoopCloud.Mix.NONE);
+        this(
+                loadModel,
+                deviceTypes,
+                behavior,
+                meters,
+                zeroThermostatFraction,
+                LoopCloud.Mix.NONE,
+                /* hasHomes= */ false);
     }
 
     LoopFleet withClouds(LoopCloud.Mix mix) {
-        return new LoopFleet(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, mix);
+        return new LoopFleet(loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, mix, hasHomes);
+    }
+
+    LoopFleet withHomes() {
+        return new LoopFleet(
+                loadModel, deviceTypes, behavior, meters, zeroThermostatFraction, clouds, /* hasHomes= */ true);
+    }
+
+    /** Returns the number of the home's first device, or the empty string. */
+    String getHomeId(int deviceNumber) {
+        int offset = deviceNumber % HOME_OFFSETS.length;
+        return hasHomes ? Integer.toString(deviceNumber - offset + HOME_OFFSETS[offset]) : "";
     }
 
     /** Returns this fleet with other values for some keys of {@code behavior}. */

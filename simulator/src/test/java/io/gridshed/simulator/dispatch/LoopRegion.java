@@ -381,6 +381,7 @@ final class LoopRegion {
             device.cloud = fleet.clouds().enrollDevice(record, seed, deviceNumber);
             batch.addDevices(record.setDeviceId("d" + deviceNumber)
                     .setFeeder("f" + deviceNumber % FEEDER_COUNT)
+                    .setHomeId(fleet.getHomeId(deviceNumber))
                     .setProgram(PROGRAM));
             if (batch.getDevicesCount() == ENROLLMENT_BATCH_SIZE || devices.size() == deviceCount) {
                 applyChange(RegistryChange.newBuilder().setEnrollDevices(batch.build()));

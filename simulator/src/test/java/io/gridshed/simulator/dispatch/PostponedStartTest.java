@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.MeterSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,8 +39,8 @@ class PostponedStartTest {
         assertChargedOnce(curtailedIndexes);
 
         loop.runUntil(2400);
-        VerifiedLoop.Comparison comparison =
-                verified.verifyEvents(60, readings -> readings).getFirst();
+        VerifiedLoop.Comparison comparison = verified.verifyEvents(60, MeterSource.DEVICES, readings -> readings)
+                .getFirst();
         ResultTotals totals = comparison.totals();
 
         assertChargedOnce(curtailedIndexes);

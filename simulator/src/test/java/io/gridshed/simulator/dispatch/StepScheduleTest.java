@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.gridshed.core.region.EventSteps;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.verification.MeterSource;
 import org.junit.jupiter.api.Test;
 
 /** Runs an event of six steps, one of them a gap, in the closed loop, and verifies it. */
@@ -35,8 +36,9 @@ class StepScheduleTest {
                         + 2 * run.loop.getTrueShedWatts(5 * STEP_SECONDS, 7 * STEP_SECONDS))
                 * STEP_SECONDS
                 / 3600;
-        ResultTotals totals =
-                run.verifyEvents(300, readings -> readings).getFirst().totals();
+        ResultTotals totals = run.verifyEvents(300, MeterSource.DEVICES, readings -> readings)
+                .getFirst()
+                .totals();
         assertThat((double) totals.shedWh()).isCloseTo(trueWh, within(0.025 * trueWh));
         assertThat(totals.coverage().expectedIntervalCount())
                 .isLessThanOrEqualTo(totals.treatedCount() * 5L * STEP_SECONDS / 300);

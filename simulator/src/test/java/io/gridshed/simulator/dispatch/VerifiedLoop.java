@@ -1,17 +1,21 @@
 package io.gridshed.simulator.dispatch;
 
+import com.google.common.collect.Multimaps;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionListener;
 import io.gridshed.core.results.EventParticipants;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.results.HomeParticipants;
 import io.gridshed.core.results.InMemoryResult;
+import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.core.verification.InMemoryReadings;
 import io.gridshed.core.verification.IntervalRange;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.Action;
@@ -19,12 +23,14 @@ import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.simulator.appliance.Appliance;
 import io.gridshed.simulator.appliance.ApplianceModel;
+import io.gridshed.simulator.appliance.Household;
 import io.gridshed.simulator.fleet.truth.MeteredAppliance;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 import io.gridshed.simulator.history.TruthRecord;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -47,10 +53,14 @@ final class VerifiedLoop {
         }
     }
 
+    private static final double OTHER_LOAD_KW_MEAN = 0.8;
+    private static final double SOLAR_FRACTION = 0.2;
+
     final ClosedLoop loop;
     final LoopRegion region;
     private final long originMillis;
     private final ApplianceModel model;
+    private final Household household;
 
     /** For each device, the curtailment in force from each time on. */
     private final List<NavigableMap<Long, Optional<DesiredState>>> timelines = new ArrayList<>();
@@ -60,6 +70,7 @@ final class VerifiedLoop {
         region = loop.regions.values().iterator().next();
         originMillis = loop.getNowMillis();
         model = fleet.createModel(seed, originMillis);
+        household = new Household(seed, originMillis, fleet.behavior(), OTHER_LOAD_KW_MEAN, SOLAR_FRACTION);
         region.devices.forEach(_ -> timelines.add(new TreeMap<>()));
         region.state.addListener(new RegionListener() {
             @Override
@@ -78,16 +89,44 @@ final class VerifiedLoop {
     }
 
     /** Returns a comparison for each event, in the order of their identifiers. */
-    List<Comparison> verifyEvents(int intervalSeconds, UnaryOperator<List<DeviceReadings>> distortReadings) {
+    List<Comparison> verifyEvents(
+            int intervalSeconds, MeterSource source, UnaryOperator<List<DeviceReadings>> distortReadings) {
         var ledgers = new ShedLedgers();
-        var readings = new InMemoryReadings(distortReadings.apply(IntStream.range(0, timelines.size())
-                .mapToObj(index -> replayDevice(index, intervalSeconds, ledgers))
-                .toList()));
+        List<DeviceReadings> devices = distortReadings.apply(IntStream.range(0, timelines.size())
+                .mapToObj(index -> replayDevice(index, intervalSeconds, source, ledgers))
+                .toList());
+        var readings =
+                new InMemoryReadings(source == MeterSource.PREMISES ? sumHomes(devices, intervalSeconds) : devices);
         return region.state.getEvents().stream()
                 .map(RegionEvent::getEventId)
                 .sorted()
-                .map(eventId -> verifyEvent(region.getEvent(eventId), intervalSeconds, readings, ledgers.toRecords()))
+                .map(eventId ->
+                        verifyEvent(region.getEvent(eventId), intervalSeconds, source, readings, ledgers.toRecords()))
                 .toList();
+    }
+
+    /** Returns each home's net energy, under the index of each of its devices. */
+    private List<DeviceReadings> sumHomes(List<DeviceReadings> devices, int intervalSeconds) {
+        List<DeviceReadings> homes = new ArrayList<>();
+        Multimaps.index(devices, device -> region.state.getRegistry().getHomeId(device.deviceIndex()))
+                .asMap()
+                .forEach((homeId, members) -> {
+                    int[] offsets = devices.getFirst().intervalOffsets();
+                    var energyWh = new int[offsets.length];
+                    var flags = new int[offsets.length];
+                    Arrays.fill(flags, ReadingFlags.PRESENT);
+                    Arrays.setAll(energyWh, position -> {
+                        long startMillis = originMillis + 1000L * intervalSeconds * offsets[position];
+                        return (int) Math.round(household.getNetWattHours(
+                                        Integer.parseInt(homeId), startMillis, startMillis + 1000L * intervalSeconds))
+                                + members.stream()
+                                        .mapToInt(device -> device.energyWh()[position])
+                                        .sum();
+                    });
+                    members.forEach(
+                            device -> homes.add(new DeviceReadings(device.deviceIndex(), offsets, energyWh, flags)));
+                });
+        return homes;
     }
 
     private void recordState(int deviceIndex) {
@@ -107,7 +146,7 @@ final class VerifiedLoop {
     }
 
     /** Returns readings whose offsets count from the origin. They start an hour before it. */
-    private DeviceReadings replayDevice(int deviceIndex, int intervalSeconds, ShedLedgers ledgers) {
+    private DeviceReadings replayDevice(int deviceIndex, int intervalSeconds, MeterSource source, ShedLedgers ledgers) {
         DeviceType type = region.state.getRegistry().getDeviceType(deviceIndex);
         Appliance appliance = model.createAppliance(deviceIndex, type, region.name);
         var meter = new MeteredAppliance(appliance);
@@ -135,7 +174,11 @@ final class VerifiedLoop {
                                 meter::endCurtailment);
                     });
             meter.advanceTo(startMillis + intervalMillis);
-            int wattHours = (int) (Math.round(appliance.getReportedWattHours()) - counterWh);
+            int wattHours = (int) (Math.round(
+                            source == MeterSource.PREMISES
+                                    ? appliance.getEnergyWattHours()
+                                    : appliance.getReportedWattHours())
+                    - counterWh);
             counterWh += wattHours;
             boolean isPossible = wattHours >= range.getMinimumWattHours(intervalSeconds)
                     && wattHours <= range.getMaximumWattHours(intervalSeconds);
@@ -146,23 +189,31 @@ final class VerifiedLoop {
     }
 
     private Comparison verifyEvent(
-            RegionEvent event, int intervalSeconds, InMemoryReadings readings, List<TruthRecord> truths) {
+            RegionEvent event,
+            int intervalSeconds,
+            MeterSource source,
+            InMemoryReadings readings,
+            List<TruthRecord> truths) {
         EventWindow window = EventWindow.computeWindow(event, intervalSeconds);
         VerificationParameters parameters = new VerificationParameters(
-                        BaselineMethod.CONTROL_GROUP,
-                        Instant.ofEpochMilli(window.startMillis()),
-                        Instant.ofEpochMilli(window.endMillis()),
-                        intervalSeconds,
-                        ZoneOffset.UTC,
-                        List.of(),
-                        List.of(),
-                        /* lookBackDays= */ 0,
-                        VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT)
-                .withEventFacts(EventParticipants.describeEvent(event, intervalSeconds, loop.getNowMillis()));
+                BaselineMethod.CONTROL_GROUP,
+                Instant.ofEpochMilli(window.startMillis()),
+                Instant.ofEpochMilli(window.endMillis()),
+                intervalSeconds,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                /* lookBackDays= */ 0,
+                VerificationParameters.DEFAULT_MINIMUM_CONTROL_COUNT,
+                VerificationParameters.METHOD_VERSION,
+                EventParticipants.describeEvent(event, intervalSeconds, loop.getNowMillis()),
+                source);
         List<RegionEvent> others = region.state.getEvents().stream()
                 .filter(other -> !other.getEventId().equals(event.getEventId()))
                 .toList();
-        var pages = new EventParticipants(event, others, region.state.getRegistry(), parameters);
+        ParticipantPages pages = source == MeterSource.PREMISES
+                ? new HomeParticipants(event, others, region.state.getRegistry(), parameters, List.of())
+                : new EventParticipants(event, others, region.state.getRegistry(), parameters);
         List<Participant> participants = IntStream.range(0, pages.countPages())
                 .boxed()
                 .flatMap(page -> pages.listParticipants(page, List.of()).stream())

@@ -143,7 +143,8 @@ record PlaceboStudy(
                 VerificationParameters.MAX_LOOK_BACK_DAYS,
                 minimumControlCount,
                 methodVersion == 1 ? null : methodVersion,
-                methodVersion == 1 ? null : EventFacts.NONE);
+                methodVersion == 1 ? null : EventFacts.NONE,
+                /* source= */ null);
     }
 
     private static ReadingLoader cacheBlocks(ReadingLoader loader) {

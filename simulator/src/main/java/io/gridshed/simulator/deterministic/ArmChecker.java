@@ -1,0 +1,83 @@
+package io.gridshed.simulator.deterministic;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.RegionEvent;
+import io.gridshed.core.region.RegionStateMachine;
+import io.gridshed.core.results.EventParticipants;
+import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.Participant;
+import io.gridshed.core.verification.VerificationParameters;
+import io.gridshed.simulator.deterministic.runtime.EventQueue;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that no result would have a control in a treated home. It draws no random number. */
+final class ArmChecker {
+    private final SimulationContext context;
+    private final SimulatedCluster cluster;
+
+    /** Each device's home, or the empty string if it has had several. An event cannot follow a later change. */
+    private final Map<String, String> constantHomeIds = new HashMap<>();
+
+    ArmChecker(SimulationContext context, SimulatedCluster cluster) {
+        this.context = context;
+        this.cluster = cluster;
+    }
+
+    /** Samples the home of each device, until the run ends. */
+    void startSampling() {
+        for (String region : SimulatedCluster.REGIONS) {
+            DeviceRegistry registry = cluster.getCellState(region).getRegistry();
+            for (int deviceIndex = 0; deviceIndex < registry.getDeviceCount(); deviceIndex++) {
+                constantHomeIds.merge(
+                        registry.getDeviceId(deviceIndex),
+                        registry.getHomeId(deviceIndex),
+                        (known, present) -> known.equals(present) ? known : "");
+            }
+        }
+        context.queue().scheduleTask(EventQueue.SECOND / 4, this::startSampling);
+    }
+
+    void checkEvents() {
+        for (String region : SimulatedCluster.REGIONS) {
+            RegionStateMachine state = cluster.getCellState(region);
+            state.getEventHistory().listEvents(0, Long.MAX_VALUE).stream()
+                    .filter(event ->
+                            !event.isRunning() && !event.selectedDevices().isEmpty())
+                    .forEach(event -> checkEvent(event, state.getRegistry()));
+        }
+    }
+
+    private void checkEvent(RegionEvent event, DeviceRegistry registry) {
+        EventWindow window = EventWindow.computeWindow(event, SimulationParameters.READING_INTERVAL_SECONDS);
+        var parameters = new VerificationParameters(
+                BaselineMethod.CONTROL_GROUP,
+                Instant.ofEpochMilli(window.startMillis()),
+                Instant.ofEpochMilli(window.endMillis()),
+                SimulationParameters.READING_INTERVAL_SECONDS,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                /* lookBackDays= */ 0,
+                /* minimumControlCount= */ 1);
+        ListMultimap<String, Participant> devicesByHomeId = Multimaps.index(
+                new EventParticipants(event, List.of(), registry, parameters).listParticipants(0, List.of()),
+                device -> registry.getHomeId(device.deviceIndex()).equals(constantHomeIds.get(device.deviceId()))
+                        ? registry.getHomeId(device.deviceIndex())
+                        : "");
+        devicesByHomeId.asMap().forEach((homeId, devices) -> {
+            if (!homeId.isEmpty()
+                    && devices.stream().map(Participant::treated).distinct().count() > 1) {
+                context.observer()
+                        .reportViolation("Arms: home_id=%s has a treated device and a control in event_id=%s"
+                                .formatted(homeId, event.getEventId()));
+            }
+        });
+    }
+}
