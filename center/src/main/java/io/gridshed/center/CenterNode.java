@@ -2,6 +2,7 @@ package io.gridshed.center;
 
 import com.google.common.io.Closer;
 import io.gridshed.archive.ObjectStore;
+import io.gridshed.center.feed.FeedService;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
 import io.gridshed.center.openadr.OpenAdr;
@@ -105,6 +106,9 @@ public final class CenterNode {
                 PaymentWorker.POLL_INTERVAL,
                 new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
         routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
+        var feed = new FeedService(replica, context.runtime().getRandom());
+        feed.startTasks(backgroundTasks, resultChains);
+        routes.addAll(feed.createRoutes());
         ObjectStore archiveStore = context.runtime().openArchiveStore(context);
         closer.register(archiveStore::close);
         routes.add(new ClusterArchive(archiveStore, context.config(), context.secrets()).createStatusRoute(clock));

@@ -19,6 +19,7 @@ import io.gridshed.cli.device.MappingCommand;
 import io.gridshed.cli.device.ProgramCommand;
 import io.gridshed.cli.event.EventCommand;
 import io.gridshed.cli.event.FeederCommand;
+import io.gridshed.cli.feed.WebhookCommand;
 import io.gridshed.cli.fleet.FleetCommand;
 import io.gridshed.cli.forecast.ForecastCommand;
 import io.gridshed.cli.forecast.WeatherCommand;
@@ -84,6 +85,7 @@ public final class Main {
             ExemptionCommand.class,
             ProgramCommand.class,
             PaymentCommand.class,
+            WebhookCommand.class,
             FeederCommand.class,
             MappingCommand.class,
             RegionCommand.class,

@@ -41,6 +41,8 @@ public enum Permission {
     /** Start, read and export payment runs. */
     RUN_PAYMENTS,
     APPROVE_PAYMENTS,
+    /** The change feed, with the homes in the scope of each event. */
+    READ_CHANGES,
     READ_AUDIT_LOG,
     READ_OPENADR,
     WRITE_OPENADR,

@@ -54,6 +54,7 @@ public enum Role {
             Permission.WRITE_READINGS,
             Permission.READ_EARNINGS,
             Permission.RUN_PAYMENTS,
+            Permission.READ_CHANGES,
             Permission.REQUEST_RESULTS),
     ADMINISTRATOR(Permission.values());
 

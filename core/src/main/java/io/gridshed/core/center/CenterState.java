@@ -50,6 +50,8 @@ public final class CenterState {
     private final DecisionTable decisions;
     private final AuditLog auditLog;
     private final PaymentLedger ledger;
+    private final ResourceTable resources;
+    private final FeedTable feed;
     private final RecordStore store;
     private final EventTable events;
     private final MeterRegistry meters;
@@ -92,6 +94,8 @@ public final class CenterState {
         meters = new MeterRegistry(store);
         auditLog = new AuditLog(store);
         ledger = new PaymentLedger(store);
+        resources = new ResourceTable(store);
+        feed = new FeedTable(store);
         coverage = new RestrictionCoverage(directory, store);
         expiry = new RestrictionExpiry(store, coverage, events, cells, outbox);
         messages = new RegistryMessages(directory, coverage);
@@ -132,6 +136,14 @@ public final class CenterState {
 
     public RestrictionTable getRestrictions() {
         return restrictions;
+    }
+
+    public ResourceTable getResources() {
+        return resources;
+    }
+
+    public FeedTable getFeed() {
+        return feed;
     }
 
     public PaymentLedger getLedger() {
@@ -206,6 +218,7 @@ public final class CenterState {
                 openAdr.recordResultVersion(entry.getResultVersion().getEventId());
                 return resultVersions.applyEntry(entry.getResultVersion()).toByteArray();
             }
+            case FEED_ENTRY -> feed.applyEntry(entry.getFeedEntry(), nowMillis);
             case RUN_STEP -> {
                 return BoolValue.of(ledger.applyStep(entry.getRunStep())).toByteArray();
             }
@@ -392,6 +405,8 @@ public final class CenterState {
             case ISSUE_TOKEN -> policies.issueToken(request.getIssueToken());
             case REVOKE_TOKEN_ID -> policies.revokeToken(requestId, request.getRevokeTokenId());
             case REBUILD_CELL -> rebuildCell(requestId, request.getRebuildCell(), nowMillis);
+            case CHANGE_RESOURCE -> resources.applyChange(request.getChangeResource());
+            case PUT_WEBHOOK -> feed.putWebhook(request.getPutWebhook());
             case PAYMENT -> ledger.applyRequest(request.getPayment(), request.getPrincipal(), nowMillis);
             case OPERATION_NOT_SET -> Decision.getDefaultInstance();
         };

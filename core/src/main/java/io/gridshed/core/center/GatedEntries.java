@@ -30,6 +30,7 @@ public final class GatedEntries {
             case REQUEST -> isGatedRequest(entry.getRequest());
             case REQUEST_BATCH ->
                 entry.getRequestBatch().getRequestsList().stream().anyMatch(GatedEntries::isGatedRequest);
+            case FEED_ENTRY -> false;
             case RUN_STEP -> entry.getRunStep().hasFinish();
             case ITEM_DELIVERED -> entry.getItemDelivered().getTransferRecordsCount() > 0;
             case EVENT_DELIVERED, REBALANCE_SHARES, MERGE_LOCAL_ACTION, RECORD_ROLLBACK, EVENTS_FINISHED -> false;

@@ -22,9 +22,6 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Sums the result rows of one event by home and program. It keeps them serialized, at about 30 bytes each. Not thread-safe. */
 public final class HomeMeasurements {
-    /** Precedes the identifier of a device without a home, which is paid as a home of its own. */
-    private static final String DEVICE_PREFIX = "device:";
-
     /** Marks a premises row. No program has this name. */
     private static final String PREMISES_PROGRAM = "";
 
@@ -35,12 +32,17 @@ public final class HomeMeasurements {
         ratesByProgram = Maps.uniqueIndex(rates, Rate::getProgram);
     }
 
+    /** A device without a home counts as a home of its own. */
+    public static String resolveHomeId(String homeId, String deviceId) {
+        return homeId.isEmpty() ? "device:" + deviceId : homeId;
+    }
+
     /** Ignores the row if {@code program} has no rate. */
     public void addDeviceRow(ResultRow row, String program) {
         Participant device = row.participant();
         if (ratesByProgram.containsKey(program)) {
             addRow(LedgerLine.newBuilder()
-                    .setHomeId(device.homeId().isEmpty() ? DEVICE_PREFIX + device.deviceId() : device.homeId())
+                    .setHomeId(resolveHomeId(device.homeId(), device.deviceId()))
                     .setProgram(program)
                     .setParticipation(
                             device.treated()

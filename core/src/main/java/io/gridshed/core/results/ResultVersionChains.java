@@ -8,6 +8,7 @@ import io.gridshed.core.results.proto.ResultEntryOutcome;
 import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.core.store.RecordStore;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The part of the center's state machine that holds every event's chain of result versions. Thread-safe. */
@@ -46,6 +47,13 @@ public final class ResultVersionChains {
     /** See {@link VersionTable#streamNewestVersions}. */
     public Stream<EventVersionEntry> streamNewestVersions(String afterEventId) {
         return table.streamNewestVersions(afterEventId);
+    }
+
+    /** Streams the versions of all events in order of publication, each with its sequence. */
+    public Stream<Map.Entry<Long, EventVersionEntry>> streamVersionsAfter(long sequence) {
+        VersionTable<EventVersionEntry> current = table;
+        return current.streamReferences(sequence)
+                .map(reference -> Map.entry(reference.getSequence(), current.getVersion(reference.getSequence())));
     }
 
     /** Returns no version, since the record store has them. Only a converted snapshot lists versions. */

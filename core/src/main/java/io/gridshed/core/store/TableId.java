@@ -85,6 +85,20 @@ public enum TableId {
     LEDGER_PAGES(104),
     /** Run number: the same. */
     UNPURGED_RUNS(105),
+    /** Resource: {@code TermsList}. */
+    RESOURCE_TERMS(106),
+    /** Home identifier: {@code HomeMembership}. */
+    RESOURCE_MEMBERS(107),
+
+    // The center's change feed.
+    /** Sequence: {@code ChangeRecord}. */
+    FEED_CHANGES(110),
+    /** Event number: {@code EventNotice}. */
+    OPEN_NOTICES(111),
+    /** No key: {@code FeedProgress}. */
+    FEED_PROGRESS(112),
+    /** Name: {@code WebhookRecord}. */
+    WEBHOOKS(113),
 
     // A region's result state.
     /** Attempt identifier, part index: the part's content. */

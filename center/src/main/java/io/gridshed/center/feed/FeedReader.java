@@ -1,0 +1,143 @@
+package io.gridshed.center.feed;
+
+import com.google.common.base.Strings;
+import io.gridshed.client.feed.FeedChange;
+import io.gridshed.client.feed.FeedPage;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.FeedTable;
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.feed.proto.Audience;
+import io.gridshed.core.feed.proto.ChangeRecord;
+import io.gridshed.core.feed.proto.FeedPosition;
+import io.gridshed.core.payments.HomeMeasurements;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.server.registry.RegionViews;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Reads the feed from a position, and lists each change's homes from the present directory. It takes no lock. Not thread-safe. */
+final class FeedReader {
+    private static final int MAX_HOME_COUNT = 1000;
+    private static final Pattern CURSOR_PATTERN = Pattern.compile("(\\d{1,18})-(\\d{1,9})");
+
+    private final FeedTable feed;
+    private final DeviceDirectory directory;
+    private FeedPosition position;
+
+    FeedReader(CenterState state, FeedPosition position) {
+        feed = state.getFeed();
+        directory = state.getDirectory();
+        this.position = position;
+    }
+
+    static String formatCursor(FeedPosition position) {
+        return position.getSequence() + "-" + position.getDeviceIndex();
+    }
+
+    static FeedPosition parseCursor(String cursor) {
+        Matcher matcher = CURSOR_PATTERN.matcher(cursor);
+        Checks.checkInput(matcher.matches(), "cursor must be the next_cursor of an earlier response");
+        return FeedPosition.newBuilder()
+                .setSequence(Long.parseLong(matcher.group(1)))
+                .setDeviceIndex(Integer.parseInt(matcher.group(2)))
+                .build();
+    }
+
+    FeedPosition getPosition() {
+        return position;
+    }
+
+    FeedPage readPage(int maxItemCount) {
+        List<FeedChange> items = new ArrayList<>();
+        while (items.size() < maxItemCount) {
+            ChangeRecord change =
+                    feed.streamChanges(position.getSequence()).findFirst().orElse(null);
+            if (change == null) {
+                break;
+            }
+            int[] devices = streamCandidates(
+                            change.getAudience(),
+                            change.getSequence() == position.getSequence() ? position.getDeviceIndex() : 0)
+                    .filter(index -> representsHome(index, change))
+                    .limit(MAX_HOME_COUNT + 1)
+                    .toArray();
+            position = devices.length > MAX_HOME_COUNT
+                    ? FeedPosition.newBuilder()
+                            .setSequence(change.getSequence())
+                            .setDeviceIndex(devices[MAX_HOME_COUNT])
+                            .build()
+                    : FeedPosition.newBuilder()
+                            .setSequence(change.getSequence() + 1)
+                            .build();
+            if (devices.length > 0 || !change.hasAudience()) {
+                items.add(describeChange(change, devices));
+            }
+        }
+        return new FeedPage(items, formatCursor(position));
+    }
+
+    private IntStream streamCandidates(Audience audience, int firstIndex) {
+        EventScope scope = audience.getScope();
+        if (scope.getFeedersCount() + scope.getSubstationsCount() == 0) {
+            return IntStream.range(firstIndex, audience.getRegionsCount() == 0 ? 0 : directory.getDeviceCount());
+        }
+        RoaringBitmap labelled = scope.getFeedersCount() > 0
+                ? directory.findLabelledDevices(DeviceField.FEEDER, scope.getFeedersList())
+                : directory.findLabelledDevices(DeviceField.SUBSTATION, scope.getSubstationsList());
+        return labelled.stream().filter(index -> index >= firstIndex);
+    }
+
+    /** A home is listed at its first device in the audience. */
+    private boolean representsHome(int index, ChangeRecord change) {
+        if (!isInAudience(index, change.getAudience())) {
+            return false;
+        }
+        String homeId = directory.getHomeId(index);
+        return (homeId.isEmpty() ? IntStream.of(index) : directory.findHomeDevices(List.of(homeId)).stream())
+                .noneMatch(other -> (other < index && isInAudience(other, change.getAudience()))
+                        || isInAudience(other, change.getExcludedAudience()));
+    }
+
+    private boolean isInAudience(int index, Audience audience) {
+        if (!audience.getRegionsList().contains(directory.getFinalRegion(index))) {
+            return false;
+        }
+        EventScope scope = audience.getScope();
+        DeviceRecord device = directory.getRecord(index);
+        return matchesFilter(scope.getSubstationsList(), device.getSubstation())
+                && matchesFilter(scope.getFeedersList(), device.getFeeder())
+                && matchesFilter(scope.getProgramsList(), device.getProgram())
+                && matchesFilter(scope.getDeviceTypesList(), device.getDeviceType());
+    }
+
+    private static <T> boolean matchesFilter(List<T> permittedValues, T value) {
+        return permittedValues.isEmpty() || permittedValues.contains(value);
+    }
+
+    private FeedChange describeChange(ChangeRecord change, int[] devices) {
+        List<String> homeIds = Arrays.stream(devices)
+                .limit(MAX_HOME_COUNT)
+                .mapToObj(index ->
+                        HomeMeasurements.resolveHomeId(directory.getHomeId(index), directory.getDeviceId(index)))
+                .toList();
+        return new FeedChange(
+                change.getSequence(),
+                Instant.ofEpochMilli(change.getTimeMillis()),
+                FeedChange.Type.valueOf(change.getType()),
+                Strings.emptyToNull(change.getEventId()),
+                RegionViews.toInstant(change.getStartMillis()),
+                RegionViews.toInstant(change.getEndMillis()),
+                change.hasAudience() ? homeIds : null,
+                change.getResultVersion() == 0 ? null : change.getResultVersion(),
+                change.getPaymentRunNumber() == 0 ? null : change.getPaymentRunNumber());
+    }
+}

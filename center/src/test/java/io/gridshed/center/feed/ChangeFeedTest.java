@@ -1,0 +1,270 @@
+package io.gridshed.center.feed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.client.feed.FeedChange;
+import io.gridshed.client.feed.FeedPage;
+import io.gridshed.client.feed.WebhookRequest;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.FeedTable;
+import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CenterEntry;
+import io.gridshed.core.center.proto.CreateEvent;
+import io.gridshed.core.center.proto.DeviceBatch;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.core.center.proto.Share;
+import io.gridshed.core.feed.proto.ChangeRecord;
+import io.gridshed.core.feed.proto.EventNotice;
+import io.gridshed.core.feed.proto.FeedEntry;
+import io.gridshed.core.feed.proto.WebhookRecord;
+import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EventScope;
+import io.gridshed.core.results.ResultVersionChains;
+import io.gridshed.replication.InMemoryLog;
+import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.task.TaskRunner;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeFeedTest {
+    private static final int HOME_COUNT = 2500;
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final byte[] SECRET = "a secret of the test".getBytes(UTF_8);
+
+    private final ResultVersionChains resultChains = new ResultVersionChains();
+    private final CenterStateMachine stateMachine = new CenterStateMachine(resultChains);
+    private final CenterReplica replica = CenterReplica.createReplica(
+            stateMachine, new InMemoryLog(stateMachine), SystemTimeSource.INSTANCE, List.of("north", "south"));
+    private final ChangePublisher publisher = new ChangePublisher(replica, resultChains);
+    private final FeedTable feed = replica.readState(CenterState::getFeed);
+    private final long nowMillis = replica.getEpochMillis();
+
+    /** Each home of north has a device on feeder f0 or f1, and another on f2. */
+    @BeforeEach
+    void enrollDevices() {
+        DeviceBatch.Builder batch =
+                DeviceBatch.newBuilder().setRequestId("north").setRegion("north");
+        for (int index = 0; index < 2 * HOME_COUNT; index++) {
+            batch.addDevicesBuilder()
+                    .setDeviceId("d" + index)
+                    .setHomeId("h" + index % HOME_COUNT)
+                    .setFeeder("f" + (index < HOME_COUNT ? index % 2 : 2));
+        }
+        replica.appendEntry(CenterEntry.newBuilder().setImportDevices(batch));
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setImportDevices(DeviceBatch.newBuilder()
+                        .setRequestId("south")
+                        .setRegion("south")
+                        .addDevices(DeviceRecord.newBuilder().setDeviceId("s"))));
+        await().until(replica::isLeader);
+    }
+
+    @Test
+    void listsEachHomeOncePerChangeAcrossCursors() {
+        createEvent("E1", nowMillis + HOUR_MILLIS);
+        publisher.publishEventChanges();
+        submitRequest(OperatorRequest.newBuilder()
+                .setCancelEvents(CancelEvents.newBuilder().setEventId("E1")));
+        publisher.publishEventChanges();
+        publisher.publishEventChanges();
+
+        assertThat(summarizeChanges(readFeed())).containsExactly("EVENT_SCHEDULED 2501", "EVENT_CANCELLED 2501");
+    }
+
+    @Test
+    void announcesAChangeOfScopeOnlyToTheHomesThatItAddsOrRemoves() {
+        EventRecord event = createEvent("E1", nowMillis + HOUR_MILLIS).toBuilder()
+                .setScope(EventScope.newBuilder().addFeeders("f0"))
+                .build();
+        publishTwice(event, nowMillis);
+        event = event.toBuilder()
+                .clearScope()
+                .setEndMillis(nowMillis + 3 * HOUR_MILLIS)
+                .build();
+        publishTwice(event, nowMillis + HOUR_MILLIS);
+        event = event.toBuilder()
+                .putShares(
+                        "south", Share.newBuilder().setIsCancelledLocally(true).build())
+                .build();
+        publishTwice(event, nowMillis + 2 * HOUR_MILLIS);
+        publishTwice(event, nowMillis + 3 * HOUR_MILLIS);
+
+        assertThat(summarizeChanges(readFeed()))
+                .containsExactly(
+                        "EVENT_SCHEDULED 1250",
+                        "EVENT_SCHEDULED 1251",
+                        "EVENT_RESCHEDULED 2501",
+                        "EVENT_STARTED 2501",
+                        "EVENT_CANCELLED 1",
+                        "EVENT_ENDED 2500");
+        assertThat(feed.listOpenNotices()).isEmpty();
+    }
+
+    @Test
+    void announcesEveryEventOfABurst() {
+        IntStream.range(0, 120).forEach(index -> createEvent("E" + index, nowMillis + HOUR_MILLIS));
+
+        publisher.publishEventChanges();
+
+        assertThat(feed.streamChanges(0).map(ChangeRecord::getEventId))
+                .hasSize(120)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void repeatsASignedRequestWhileAnotherReceiverDoesNotAnswer() throws IOException {
+        List<FeedChange> received = new CopyOnWriteArrayList<>();
+        var requestCount = new AtomicInteger();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/blocked", _ -> {});
+        server.createContext("/working", exchange -> {
+            try (exchange) {
+                byte[] body = exchange.getRequestBody().readAllBytes();
+                boolean isAccepted = requestCount.incrementAndGet() > 1 && hasValidSignature(exchange, body);
+                if (isAccepted) {
+                    received.addAll(Mappers.JSON.readValue(body, FeedPage.class).items());
+                }
+                exchange.sendResponseHeaders(isAccepted ? 204 : 503, -1);
+            }
+        });
+        server.start();
+        try (var tasks = new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry())) {
+            for (String name : List.of("blocked", "working")) {
+                submitRequest(OperatorRequest.newBuilder()
+                        .setPutWebhook(WebhookRecord.newBuilder()
+                                .setName(name)
+                                .setUrl("http://127.0.0.1:"
+                                        + server.getAddress().getPort() + "/" + name)
+                                .setSecret(ByteString.copyFrom(SECRET))));
+            }
+            createEvent("E1", nowMillis);
+
+            new FeedService(replica, NodeRuntime.SYSTEM.getRandom()).startTasks(tasks, resultChains);
+
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !received.isEmpty()
+                            && feed.findWebhook("working")
+                                    .orElseThrow()
+                                    .getPosition()
+                                    .equals(feed.getEndPosition()));
+            assertThat(summarizeChanges(received)).containsExactly("EVENT_SCHEDULED 2501", "EVENT_STARTED 2501");
+            assertThat(feed.findWebhook("blocked").orElseThrow().getPosition().getSequence())
+                    .isOne();
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "http://receiver.invalid/",
+                "file:///tmp/x",
+                "https://user:password@receiver.invalid/",
+                "https://",
+                "a b",
+                "https://receiver.invalid:99999/"
+            })
+    void refusesAnUnsafeAddress(String url) {
+        assertThatThrownBy(() -> new WebhookRequest(url)).isInstanceOf(InvalidInputException.class);
+    }
+
+    private static boolean hasValidSignature(HttpExchange exchange, byte[] body) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(SECRET, "HmacSHA256"));
+            mac.update((exchange.getRequestHeaders().getFirst("webhook-id") + "."
+                            + exchange.getRequestHeaders().getFirst("webhook-timestamp") + ".")
+                    .getBytes(UTF_8));
+            return ("v1," + Base64.getEncoder().encodeToString(mac.doFinal(body)))
+                    .equals(exchange.getRequestHeaders().getFirst("webhook-signature"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private EventRecord createEvent(String eventId, long startMillis) {
+        submitRequest(OperatorRequest.newBuilder()
+                .setCreateEvent(CreateEvent.newBuilder()
+                        .putCapacityWatts("north", 1e6)
+                        .putCapacityWatts("south", 1e6)
+                        .setEvent(EventRecord.newBuilder()
+                                .setEventId(eventId)
+                                .setTargetWatts(1000)
+                                .setStartMillis(startMillis)
+                                .setEndMillis(startMillis + HOUR_MILLIS))));
+        return replica.readState(state -> state.getEvents().findEvent(eventId)).orElseThrow();
+    }
+
+    private void submitRequest(OperatorRequest.Builder request) {
+        replica.appendEntry(CenterEntry.newBuilder()
+                .setRequest(request.setRequestId(UUID.randomUUID().toString())));
+    }
+
+    /** A deposed leader and its successor can both append the same comparison. */
+    private void publishTwice(EventRecord event, long timeMillis) {
+        FeedEntry entry = ChangePublisher.compareEvent(
+                Iterables.getOnlyElement(feed.listOpenNotices(), EventNotice.getDefaultInstance()), event, timeMillis);
+        replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
+        replica.appendEntry(CenterEntry.newBuilder().setFeedEntry(entry));
+    }
+
+    private List<FeedChange> readFeed() {
+        return Stream.iterate(readPage("0-0"), page -> !page.items().isEmpty(), page -> readPage(page.nextCursor()))
+                .flatMap(page -> page.items().stream())
+                .toList();
+    }
+
+    private FeedPage readPage(String cursor) {
+        return replica.readState(state -> new FeedReader(state, FeedReader.parseCursor(cursor)))
+                .readPage(2);
+    }
+
+    /** Returns the type and the number of homes of each change. */
+    private static List<String> summarizeChanges(List<FeedChange> items) {
+        return Multimaps.index(items, FeedChange::sequence).asMap().values().stream()
+                .map(parts -> {
+                    List<String> homeIds = parts.stream()
+                            .flatMap(part -> requireNonNull(part.homeIds()).stream())
+                            .toList();
+                    assertThat(Set.copyOf(homeIds)).hasSameSizeAs(homeIds);
+                    return Iterables.getLast(parts).type() + " " + homeIds.size();
+                })
+                .toList();
+    }
+}
