@@ -28,6 +28,7 @@ final class RegionData {
     final PeriodStore periods;
     final RestrictionStore restrictions;
     final CandidateStore candidates = new CandidateStore();
+    final ExpansionCache expansions = new ExpansionCache();
     final LocalAuditLog auditLog;
     final DecisionCopyStore decisionCopies = new DecisionCopyStore();
     final FragmentAssembler fragments = new FragmentAssembler();

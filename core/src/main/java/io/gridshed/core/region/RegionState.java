@@ -8,7 +8,9 @@ import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.LogGap;
 import io.gridshed.core.region.proto.Program;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.CandidateTable;
+import io.gridshed.core.selection.RoundBasis;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -78,6 +80,9 @@ public interface RegionState {
 
     /** Returns the event's selected devices that have a duration limit, by the time at which they reach it. */
     SortedMap<Long, RoaringBitmap> getLimitCohorts(String eventId);
+
+    /** Returns {@code compact} with every set listed, and keeps that for the round's application. */
+    RoundEntry expandRound(RoundBasis basis, RoundEntry compact);
 
     /** Returns the newest version of the table. */
     CandidateTable getCandidateTable();

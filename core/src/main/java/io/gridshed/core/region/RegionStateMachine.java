@@ -281,6 +281,11 @@ public final class RegionStateMachine implements RegionState {
                         .map(event::createRoundBasis));
     }
 
+    @Override
+    public RoundEntry expandRound(RoundBasis basis, RoundEntry compact) {
+        return data.expansions.expandRound(basis, compact);
+    }
+
     public List<String> listUnfinishedEventIds() {
         return Lists.transform(
                 data.events.getUnfinishedEvents(), tracked -> tracked.event().getEventId());

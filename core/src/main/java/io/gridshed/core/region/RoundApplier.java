@@ -13,7 +13,6 @@ import io.gridshed.core.region.proto.Shadow;
 import io.gridshed.core.region.proto.ShadowKind;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.EventDesigns;
-import io.gridshed.core.selection.RoundExpander;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
@@ -56,7 +55,9 @@ final class RoundApplier {
                     .findTable(round.getDerivation().getTableLogIndex())
                     .orElseThrow();
             try {
-                round = RoundExpander.expandRound(tracked.event().createRoundBasis(table), round);
+                RoundEntry compact = round;
+                round = data.expansions.expandRound(tracked.event().createRoundBasis(table), compact);
+                data.expansions.discardExpansion(compact);
             } catch (IllegalArgumentException exception) {
                 return createRejection(Rejection.REJECTION_INVALID, String.valueOf(exception.getMessage()))
                         .orElseThrow();

@@ -11,7 +11,7 @@ final class BoundaryFitter {
     private static final int BATCH_SIZE = 256;
 
     private final StratumCodes codes;
-    private final KeyedOrder order;
+    private final CommittedOrder order;
 
     // Both arrays are indexed by stratum code and range of ranks.
     /** The members of the set, minus the other devices of the pool. */
@@ -23,7 +23,7 @@ final class BoundaryFitter {
     /** @param devices those of the pool below {@code boundaries} */
     record Fit(List<Long> boundaries, RoaringBitmap devices) {}
 
-    private BoundaryFitter(StratumCodes codes, KeyedOrder order) {
+    private BoundaryFitter(StratumCodes codes, CommittedOrder order) {
         this.codes = codes;
         this.order = order;
         balances = new int[(codes.getMaxCode() + 1) << BUCKET_BITS];
@@ -31,7 +31,7 @@ final class BoundaryFitter {
     }
 
     /** The fit is exact if the {@code expected} devices in {@code pool} are the first of each stratum. */
-    static Fit fitBoundaries(StratumCodes codes, KeyedOrder order, RoaringBitmap pool, RoaringBitmap expected) {
+    static Fit fitBoundaries(StratumCodes codes, CommittedOrder order, RoaringBitmap pool, RoaringBitmap expected) {
         RoaringBitmap members = RoaringBitmap.and(pool, expected);
         if (members.isEmpty()) {
             return new Fit(List.of(), members);

@@ -47,7 +47,10 @@ public record CandidateTable(
     }
 
     public int getRankKey(int deviceIndex) {
-        ImmutableIntArray block = getRankKeyBlock(deviceIndex / BLOCK_SIZE);
+        return getRankKey(getRankKeyBlock(deviceIndex / BLOCK_SIZE), deviceIndex);
+    }
+
+    static int getRankKey(ImmutableIntArray block, int deviceIndex) {
         int offset = deviceIndex & (BLOCK_SIZE - 1);
         return offset < block.length() ? block.get(offset) : deviceIndex;
     }

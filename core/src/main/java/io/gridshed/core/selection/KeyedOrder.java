@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.BatchIterator;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
@@ -17,6 +19,9 @@ public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
     /** Logged rounds depend on {@link #getRank}. Another hash needs another version, and this one must stay. */
     static final int HASH_VERSION = 1;
 
+    /** More devices than this are ranked by several threads, each of which writes its own words of the result. */
+    static final int MAX_SEQUENTIAL_COUNT = 100_000;
+
     private static final int BATCH_SIZE = 256;
 
     /** Returns the order of an event's additions and releases. It is independent of other uses of {@code orderKey}. */
@@ -26,7 +31,11 @@ public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
 
     /** Returns a value that is uniform over the non-negative longs. */
     long getRank(int deviceIndex) {
-        return mixBits(key + rankKeys.applyAsInt(deviceIndex)) >>> 1;
+        return computeRank(key, rankKeys.applyAsInt(deviceIndex));
+    }
+
+    static long computeRank(long key, int rankKey) {
+        return mixBits(key + rankKey) >>> 1;
     }
 
     /** Returns a new bitmap of the first {@code count} of {@code devices}, or all if there are fewer. */
@@ -54,14 +63,17 @@ public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
     /** Sorts only the ranks within five standard deviations of the expected boundary, and widens that range if it must. */
     private void markFirst(RoaringBitmap devices, int count, boolean includesTies, long[] takenWords) {
         double ranksPerDevice = 0x1p63 / devices.getCardinality();
-        var batch = new int[BATCH_SIZE];
+
         for (double margin = 5 * Math.sqrt(count); ; margin *= 2) {
             long lowRank = (long) (Math.max(0, count - margin) * ranksPerDevice);
             long highRank = (long) ((count + margin) * ranksPerDevice);
             var between = new IntArrayList();
             int missingCount = count;
-            for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
-                missingCount -= markBatch(batch, iterator.nextBatch(batch), lowRank, highRank, takenWords, between);
+            for (Marks marks : splitDevices(devices)
+                    .map(part -> markBelow(part, lowRank, highRank, takenWords))
+                    .toList()) {
+                missingCount -= marks.belowCount();
+                between.addAll(marks.between());
             }
             if (missingCount >= 0 && missingCount <= between.size()) {
                 between.sort((int first, int second) -> Long.compare(getRank(first), getRank(second)));
@@ -76,6 +88,27 @@ public record KeyedOrder(long key, IntUnaryOperator rankKeys) {
             }
             devices.forEach((int index) -> takenWords[index / Long.SIZE] &= ~(1L << index));
         }
+    }
+
+    private record Marks(int belowCount, IntArrayList between) {}
+
+    private static Stream<RoaringBitmap> splitDevices(RoaringBitmap devices) {
+        return devices.cardinalityExceeds(MAX_SEQUENTIAL_COUNT)
+                ? LongStream.rangeClosed(0, devices.last() / CandidateTable.BLOCK_SIZE)
+                        .parallel()
+                        .mapToObj(block -> devices.selectRange(
+                                block * CandidateTable.BLOCK_SIZE, (block + 1) * CandidateTable.BLOCK_SIZE))
+                : Stream.of(devices);
+    }
+
+    private Marks markBelow(RoaringBitmap devices, long lowRank, long highRank, long[] takenWords) {
+        var batch = new int[BATCH_SIZE];
+        var between = new IntArrayList();
+        int belowCount = 0;
+        for (BatchIterator iterator = devices.getBatchIterator(); iterator.hasNext(); ) {
+            belowCount += markBatch(batch, iterator.nextBatch(batch), lowRank, highRank, takenWords, between);
+        }
+        return new Marks(belowCount, between);
     }
 
     /** Marks and counts the devices below {@code lowRank}, and adds those from there to {@code highRank} to {@code between}. */

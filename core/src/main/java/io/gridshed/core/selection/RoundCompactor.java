@@ -90,7 +90,7 @@ public final class RoundCompactor {
         codes.addSurvey(planes, survey.getStrataCount());
 
         Holdout holdout = Holdout.fromDesign(survey);
-        var order = new KeyedOrder(survey.getHoldout().getKey(), basis.table()::getRankKey);
+        var order = new CommittedOrder(survey.getHoldout().getKey(), basis.table());
         Fit minimum = BoundaryFitter.fitBoundaries(codes, order, basis.findUnused(surveyed), holdout.minimumDevices());
         Fit emergency = BoundaryFitter.fitBoundaries(codes, order, minimum.devices(), holdout.emergencyDevices());
         description
@@ -112,7 +112,7 @@ public final class RoundCompactor {
             }
             Fit fit = BoundaryFitter.fitBoundaries(
                     codes,
-                    KeyedOrder.fromOrderKey(design.getOrderKey(), basis.table()::getRankKey),
+                    CommittedOrder.fromOrderKey(design.getOrderKey(), basis.table()),
                     basis.findPool(pool, codes.getCandidates(), holdout),
                     devices);
             if (!fit.devices().isEmpty()) {

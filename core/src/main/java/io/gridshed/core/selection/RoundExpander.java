@@ -58,7 +58,7 @@ public final class RoundExpander {
             RoaringBitmap devices = range.getPool() == DevicePool.DEVICE_POOL_ASSIGNED ? released : added;
             devices.xor(codes.findBelow(
                     basis.findPool(range.getPool(), codes.getCandidates(), holdout),
-                    KeyedOrder.fromOrderKey(design.getOrderKey(), basis.table()::getRankKey),
+                    CommittedOrder.fromOrderKey(design.getOrderKey(), basis.table()),
                     range.getBoundariesList()));
         }
         int derivedChecksum = checksum.computeValue(added, released);
@@ -89,7 +89,7 @@ public final class RoundExpander {
         }
         codes.addSurvey(planes, compact.getStrataCount());
 
-        var order = new KeyedOrder(compact.getHoldout().getKey(), basis.table()::getRankKey);
+        var order = new CommittedOrder(compact.getHoldout().getKey(), basis.table());
         RoaringBitmap minimum =
                 codes.findBelow(basis.findUnused(surveyed), order, description.getMinimumHoldoutBoundariesList());
         Holdout holdout = Holdout.fromDesign(compact)

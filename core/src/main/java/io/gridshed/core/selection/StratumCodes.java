@@ -2,6 +2,7 @@ package io.gridshed.core.selection;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
@@ -13,6 +14,7 @@ import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -116,7 +118,7 @@ public final class StratumCodes {
      * @param pool a subset of the candidates
      * @param boundaries by stratum; a missing one is 0
      */
-    RoaringBitmap findBelow(RoaringBitmap pool, KeyedOrder order, List<Long> boundaries) {
+    RoaringBitmap findBelow(RoaringBitmap pool, CommittedOrder order, List<Long> boundaries) {
         checkArgument(boundaries.size() <= getMaxCode(), "boundaryCount=%s exceeds the strata", boundaries.size());
         if (boundaries.isEmpty()) {
             return new RoaringBitmap();
@@ -126,17 +128,28 @@ public final class StratumCodes {
             boundariesByCode[i + 1] = boundaries.get(i);
         }
         long[] words = BitSetUtil.toLongArray(pool);
-        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-            words[wordIndex] = filterWord(words[wordIndex], wordIndex * Long.SIZE, order, boundariesByCode);
-        }
+        IntStream blocks = IntStream.range(0, Math.ceilDiv(words.length, WORDS_PER_BLOCK));
+        (pool.cardinalityExceeds(KeyedOrder.MAX_SEQUENTIAL_COUNT) ? blocks.parallel() : blocks)
+                .forEach(blockIndex -> filterBlock(words, blockIndex, order, boundariesByCode));
         return BitSetUtil.bitmapOf(words);
     }
 
-    private long filterWord(long word, int firstDeviceIndex, KeyedOrder order, long[] boundariesByCode) {
+    private void filterBlock(long[] words, int blockIndex, CommittedOrder order, long[] boundariesByCode) {
+        ImmutableIntArray rankKeys = order.table().getRankKeyBlock(blockIndex);
+        int endIndex = Math.min(words.length, (blockIndex + 1) * WORDS_PER_BLOCK);
+        for (int wordIndex = blockIndex * WORDS_PER_BLOCK; wordIndex < endIndex; wordIndex++) {
+            words[wordIndex] =
+                    filterWord(words[wordIndex], wordIndex * Long.SIZE, order.key(), rankKeys, boundariesByCode);
+        }
+    }
+
+    private long filterWord(
+            long word, int firstDeviceIndex, long key, ImmutableIntArray rankKeys, long[] boundariesByCode) {
         long below = 0;
         for (long remaining = word; remaining != 0; remaining &= remaining - 1) {
             int deviceIndex = firstDeviceIndex + Long.numberOfTrailingZeros(remaining);
-            below |= ((order.getRank(deviceIndex) - boundariesByCode[getCode(deviceIndex)]) >>> 63) << deviceIndex;
+            long rank = KeyedOrder.computeRank(key, CandidateTable.getRankKey(rankKeys, deviceIndex));
+            below |= ((rank - boundariesByCode[getCode(deviceIndex)]) >>> 63) << deviceIndex;
         }
         return below;
     }

@@ -2,7 +2,6 @@ package io.gridshed.core.dispatch;
 
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.selection.RoundExpander;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -71,7 +70,7 @@ public final class FirstRoundBenchmark {
         finishStep("plan");
         RoundEntry compact = region.compactRound(planned);
         finishStep("compact");
-        var _ = RoundExpander.expandRound(
+        var _ = region.state.expandRound(
                 region.getEvent(eventId).createRoundBasis(region.state.getCandidateTable()), compact);
         finishStep("verify");
         region.applyRound(compact);

@@ -77,4 +77,20 @@ class KeyedOrderTest {
         assertThat(KeyedOrder.fromOrderKey(-2, IntUnaryOperator.identity()).key())
                 .isEqualTo(0xb456bcfc34c2cb2cL);
     }
+
+    @Test
+    void takesTheLowestRanksOnSeveralThreads() {
+        RoaringBitmap devices = RoaringBitmap.bitmapOfRange(60_000, 60_000 + 3L * KeyedOrder.MAX_SEQUENTIAL_COUNT);
+        var order = new KeyedOrder(7, deviceIndex -> deviceIndex / 2);
+
+        int[] expected = devices.stream()
+                .boxed()
+                .sorted(Comparator.comparingLong(order::getRank))
+                .limit(70_001)
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .toArray();
+
+        assertThat(order.takeFirst(devices, expected.length).toArray()).isEqualTo(expected);
+    }
 }

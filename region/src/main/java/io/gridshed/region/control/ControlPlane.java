@@ -27,4 +27,7 @@ public interface ControlPlane extends ControlReplica {
 
     /** Commits hourly loads of one device type. Repeating them changes nothing. */
     CompletableFuture<ControlResult> appendLoads(TimeSeries loads);
+
+    /** Has the other nodes expand {@code compact} while this one does, so that none has to after its commit. It does not block. */
+    default void announceRound(RoundEntry compact) {}
 }

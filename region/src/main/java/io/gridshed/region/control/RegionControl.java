@@ -124,6 +124,11 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
         return roundConfirmer.confirmRound(compact);
     }
 
+    @Override
+    public void announceRound(RoundEntry compact) {
+        roundConfirmer.announceRound(compact);
+    }
+
     public boolean isTokenRevoked(String tokenId) {
         return state.isTokenRevoked(tokenId);
     }

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
  */
 final class RoundConfirmer {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+    private static final int MAX_ANNOUNCED_BYTES = 256 * 1024;
 
     private final NodeContext context;
     private final Consumer<RuntimeException> fatalErrorHandler;
@@ -47,8 +48,9 @@ final class RoundConfirmer {
         int majorityCount = (peers.size() + 1) / 2 + 1;
         int expectedChecksum = compact.getDerivation().getChecksum();
         var progress = new Signal(context.runtime().getWaiter());
-        List<ListenableFuture<DerivedRound>> calls =
-                peers.stream().map(peer -> startCall(peer, compact, progress)).toList();
+        List<ListenableFuture<DerivedRound>> calls = peers.stream()
+                .map(peer -> startCall(peer, compact, progress::notifyWaiter))
+                .toList();
         while (true) {
             boolean areAllDone = calls.stream().allMatch(Future::isDone);
             Multiset<Integer> checksums = HashMultiset.create(List.of(expectedChecksum));
@@ -70,12 +72,21 @@ final class RoundConfirmer {
         }
     }
 
-    private ListenableFuture<DerivedRound> startCall(NodeConfig peer, RoundEntry compact, Signal progress) {
+    /** See {@link ControlPlane#announceRound}. A larger round would take longer to send twice than to expand. */
+    void announceRound(RoundEntry compact) {
+        if (compact.getSerializedSize() <= MAX_ANNOUNCED_BYTES) {
+            for (NodeConfig peer : getPeers.get()) {
+                var _ = startCall(peer, compact, () -> {});
+            }
+        }
+    }
+
+    private ListenableFuture<DerivedRound> startCall(NodeConfig peer, RoundEntry compact, Runnable listener) {
         ListenableFuture<DerivedRound> call = RegionRoundServiceGrpc.newFutureStub(
                         context.channels().getChannel(peer.id(), CALL_TIMEOUT))
                 .withExecutor(MoreExecutors.directExecutor())
                 .deriveRound(compact);
-        call.addListener(progress::notifyWaiter, MoreExecutors.directExecutor());
+        call.addListener(listener, MoreExecutors.directExecutor());
         return call;
     }
 }

@@ -3,7 +3,6 @@ package io.gridshed.region.control;
 import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.RoundBasis;
-import io.gridshed.core.selection.RoundExpander;
 import io.gridshed.core.selection.RoundMismatchException;
 import io.gridshed.server.region.proto.DerivedRound;
 import io.gridshed.server.region.proto.RegionRoundServiceGrpc;
@@ -40,7 +39,7 @@ final class RoundService extends RegionRoundServiceGrpc.RegionRoundServiceImplBa
                 })
                 .orElseThrow(Status.FAILED_PRECONDITION::asRuntimeException);
         try {
-            var _ = RoundExpander.expandRound(basis, compact);
+            var _ = state.expandRound(basis, compact);
             return compact.getDerivation().getChecksum();
         } catch (RoundMismatchException mismatch) {
             return mismatch.getDerivedChecksum();

@@ -10,7 +10,6 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.selection.CandidateTable;
 import io.gridshed.core.selection.RoundBasis;
-import io.gridshed.core.selection.RoundExpander;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.server.task.Signal;
 import io.gridshed.server.task.TimedWaiter;
@@ -116,7 +115,8 @@ final class DispatchLog {
         try {
             RoundEntry compact = compactor.apply(basis, planned);
             if (compact.hasDerivation()) {
-                var _ = RoundExpander.expandRound(basis, compact);
+                control.announceRound(compact);
+                var _ = control.getState().expandRound(basis, compact);
             }
             return compact;
         } catch (RuntimeException exception) {
