@@ -291,7 +291,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Djdk.trackAllThreads=false --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
+            <argLine>-Djdk.trackAllThreads=false --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
             <!-- One test JVM per 8 cores, and at least one: the end-to-end tests start clusters of their own. -->
             <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

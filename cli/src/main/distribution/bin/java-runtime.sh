@@ -52,7 +52,7 @@ run_cli() {
   # The simulate command opens java.lang to schedule virtual threads itself.
   # shellcheck disable=SC2086 # Each variable holds several options.
   exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
-    --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED \
+    --add-opens=java.base/java.lang=ALL-UNNAMED \
     --sun-misc-unsafe-memory-access=allow -XX:+UseCompactObjectHeaders -XX:MaxRAMPercentage=50 \
     $command_options ${GRIDSHED_JAVA_OPTIONS:-} io.gridshed.cli.Main "$@"
 }

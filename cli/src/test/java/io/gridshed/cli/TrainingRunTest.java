@@ -18,7 +18,6 @@ class TrainingRunTest {
         Process process = new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
                         "--enable-native-access=ALL-UNNAMED",
-                        "--add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED",
                         "-XX:TieredStopAtLevel=1",
                         "-Xmx768m",
                         "-cp",

@@ -10,7 +10,6 @@ set -euo pipefail
 required_options=(
   --enable-native-access=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow
-  --add-opens=java.base/com.sun.crypto.provider=ALL-UNNAMED
   # -javaagent adds this module.
   --add-modules=java.instrument
   -XX:+UseCompactObjectHeaders

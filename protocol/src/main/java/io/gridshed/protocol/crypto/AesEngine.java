@@ -1,10 +1,10 @@
 package io.gridshed.protocol.crypto;
 
 /** AES-128 encryption of whole blocks, under a key that may change with every message. Not thread-safe. */
-sealed interface AesEngine permits InPlaceAesEngine, JceAesEngine {
-    /** Returns the fastest engine that this JVM permits. */
+sealed interface AesEngine permits OpenSslAesEngine, JceAesEngine {
+    /** Returns the fastest engine that this host has. */
     static AesEngine createEngine() {
-        return InPlaceAesEngine.isAvailable() ? new InPlaceAesEngine() : new JceAesEngine();
+        return OpenSslAesEngine.isAvailable() ? new OpenSslAesEngine() : new JceAesEngine();
     }
 
     /** The key is a pair of big-endian longs. */

@@ -8,18 +8,21 @@ import java.util.List;
 import org.bouncycastle.crypto.engines.AESEngine;
 import org.bouncycastle.crypto.params.KeyParameter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class AesEngineTest {
     @Test
-    void expandsKeysInPlaceOnTheSupportedJdk() {
-        assertThat(AesEngine.createEngine()).isInstanceOf(InPlaceAesEngine.class);
+    @EnabledOnOs(OS.LINUX)
+    void usesOpenSslOnLinux() {
+        assertThat(AesEngine.createEngine()).isInstanceOf(OpenSslAesEngine.class);
     }
 
     @Test
     void bothEnginesAgreeWithBouncyCastleWhenEveryMessageHasANewKey() {
         var random = new RandomMessages(3);
         var reference = AESEngine.newInstance();
-        List<AesEngine> engines = List.of(new InPlaceAesEngine(), new JceAesEngine());
+        List<AesEngine> engines = List.of(new OpenSslAesEngine(), new JceAesEngine());
         for (int count = 0; count < 2000; count++) {
             byte[] key = random.drawBytes(16);
             byte[] input = random.drawBytes(48);
@@ -39,7 +42,8 @@ class AesEngineTest {
 
     @Test
     void refusesAnOutputThatIsShorterThanTheInput() {
-        var engine = new InPlaceAesEngine();
+        var engine = new OpenSslAesEngine();
+        engine.setKey(0, 0);
 
         assertThatIndexOutOfBoundsException().isThrownBy(() -> engine.encryptBlocks(new byte[32], 32, new byte[16]));
     }
