@@ -38,7 +38,8 @@ Releases at the limit ignore the measurement, or a restart would release most de
 
 ## Result
 
-[The docs](../docs/plan.md#measured-results) have the figures. Seeds up to 172 guided the design. The aim of 85 days in 100 is **missed** with 500,000 devices. The study was stopped after 47 of its 100 days, for lack of CPU time.
+Of 47 days, 35 held, and 7 of 15 under a limit of 1 hour. The first three of those misses held when repeated with 2M devices. On five days, the mean quote was 90% to 94% of the highest target that holds.
+Seeds up to 172 guided the design. The aim of 85 days in 100 is **missed** with 500,000 devices. The study was stopped after 47 of its 100 days, for lack of CPU time.
 It is not exactly the earlier study: its regions now have 14 days of readings and a weather forecast, and its series are longer.
 
 | Related case | Before | After |
@@ -68,6 +69,8 @@ The allowance is still at most the measured rebound, so meters that show nothing
 
 The same runs showed that the alarm `unsustainable` was useless at the quote: it came in the first 2 minutes on 17 of the 24 days. Successive plans differ by 7%, because their steps fall differently on the waves of rotation, and each demanded the whole margin again.
 A target that a plan has held now keeps that verdict until half of the margins is gone.
+
+On 100 new days, [82 held](../docs/plan.md#measured-results), and 3 of those raised the alarm. That was at 9dba4f88, before homes were randomized as a whole.
 
 ## Changed tests
 
