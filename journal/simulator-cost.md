@@ -66,3 +66,25 @@ A large process now fills its young generation 10 s before a request. That canno
 
 Overlapping the warm-up (30 s) and exporting the regions' credentials in parallel were in that run. Building the device file's records in parallel came later. The rest waits for the servers:
 in the last phase they acknowledged only 22,000 histories a second or fewer. `--set telemetry.history_h=0` skips it where no result needs a history.
+
+## Toward 20M devices: missed
+
+A heap histogram of 570,000 running devices has 2,185 bytes and 45 objects per device. The two sessions take about 620 bytes, and no other part over 140.
+We estimate 700 bytes for the same state in flat arrays, which would be a second agent.
+
+The CPU profile of a cancel, an event and the idle time between them is flat: sending 19%, receiving 8%, prefetching at least 12%, writing the history 9%, and no Java method above 3%.
+A command costs 14 to 25 µs, against about 4 µs for its two datagrams at the roofline above.
+
+| Change | Gain by itself |
+|---|---|
+| A session's attempts in fields instead of an array | 58 bytes and 2 objects per device |
+| Less prefetching when a datagram enters a link, and one computation of the CoAP deadline instead of two | Not isolated. With the row above, 0.63 idle cores became 0.53, in one run each on a busy machine. The cost per command stayed within its noise |
+| Reading the history for the report beside the check | Not measured |
+| Above `--device-count 10000000`, objects aligned to 16 bytes | The heap may have 64 GB instead of 32. The padding was not measured |
+| A boot window of 3,000 devices per loop instead of 1,500 | Not kept; see below |
+
+One run of 10M devices with all five, on a 32-core AMD machine, was stopped after 540 s and has no reach time. The import took 54 s, and 99.5% had connected at 532 s.
+That is 21,000 devices a second, against 75,000 in earlier runs. The machine was 77% busy on average. The simulator had no full collection, and paused for about 0.6 s every 14 s.
+We had guessed that the window limited the rate. It may instead have overloaded the servers, but the run had no baseline, and the alignment and the servers had changed too.
+
+Next: repeat that run with the old window beside a baseline. The heap held 19 GB before all devices had connected, so the default old generation of 21 GB probably causes full collections at 10M.

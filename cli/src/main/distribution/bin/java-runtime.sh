@@ -45,6 +45,10 @@ run_cli() {
     command_options+=" -XX:-UseAdaptiveSizePolicy -XX:InitialSurvivorRatio=10 -XX:MaxTenuringThreshold=2"
     # Limits the heap to 32 GB. With 8-byte references, agents are larger and cause more cache misses.
     command_options+=" -XX:+UseCompressedOops"
+    if [[ $* =~ --device-count[=\ ]([1-9][0-9]*) ]] && ((BASH_REMATCH[1] > 10000000)); then
+      # So many devices would fill that heap's old generation. This alignment keeps 4-byte references up to 64 GB.
+      command_options+=" -XX:ObjectAlignmentInBytes=16 -XX:InitialRAMPercentage=50 -XX:NewRatio=7"
+    fi
   elif [[ ${1:-} == simulate ]]; then
     # The JVM would otherwise retain the blocked virtual threads of every finished seed.
     command_options="-XX:+UseSerialGC -Xmx1g -Xmn512m -Djdk.trackAllThreads=false"

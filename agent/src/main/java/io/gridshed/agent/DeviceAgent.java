@@ -77,7 +77,7 @@ public final class DeviceAgent {
         }
         deadlineMillis = Math.min(deadlineMillis, core.uploader.getNextDeadlineMillis(getActiveTransport()));
         deadlineMillis = Math.min(deadlineMillis, getActiveTransport().getNextDeadlineMillis());
-        return usesCoap ? Math.min(deadlineMillis, coap.getNextDeadlineMillis()) : deadlineMillis;
+        return usesCoap && mqtt != null ? Math.min(deadlineMillis, coap.getNextDeadlineMillis()) : deadlineMillis;
     }
 
     /**

@@ -14,8 +14,16 @@ class Exchange {
     /** The other nodes that the device has tried since the last reply. */
     int failedNodeCount;
 
-    /** A ring buffer of pairs: an attempt's number, and the time at which it was sent. */
-    private final long[] attempts = new long[2 * REMEMBERED_ATTEMPT_COUNT];
+    // The numbers and send times of the attempts, newest first. An array would cost a simulator 32 bytes and a cache
+    // miss.
+    private int number0;
+    private int number1;
+    private int number2;
+    private int number3;
+    private long sentMillis0;
+    private long sentMillis1;
+    private long sentMillis2;
+    private long sentMillis3;
 
     private int attemptCount;
     private boolean isAwaitingReply;
@@ -32,9 +40,15 @@ class Exchange {
     }
 
     void recordAttempt(int number, long nowMillis) {
-        int offset = 2 * (attemptCount++ % REMEMBERED_ATTEMPT_COUNT);
-        attempts[offset] = number;
-        attempts[offset + 1] = nowMillis;
+        attemptCount = Math.min(attemptCount + 1, REMEMBERED_ATTEMPT_COUNT);
+        number3 = number2;
+        number2 = number1;
+        number1 = number0;
+        number0 = number;
+        sentMillis3 = sentMillis2;
+        sentMillis2 = sentMillis1;
+        sentMillis1 = sentMillis0;
+        sentMillis0 = nowMillis;
         awaitReply();
     }
 
@@ -44,12 +58,16 @@ class Exchange {
 
     /** Returns when the outstanding attempt with this number was sent, or {@link DeviceAgent#NOT_OUTSTANDING}. */
     long findSentMillis(int number) {
-        for (int index = 0; index < Math.min(attemptCount, REMEMBERED_ATTEMPT_COUNT); index++) {
-            if (attempts[2 * index] == number) {
-                return attempts[2 * index + 1];
-            }
+        if (attemptCount > 0 && number == number0) {
+            return sentMillis0;
         }
-        return DeviceAgent.NOT_OUTSTANDING;
+        if (attemptCount > 1 && number == number1) {
+            return sentMillis1;
+        }
+        if (attemptCount > 2 && number == number2) {
+            return sentMillis2;
+        }
+        return attemptCount > 3 && number == number3 ? sentMillis3 : DeviceAgent.NOT_OUTSTANDING;
     }
 
     boolean isOutstanding(int number) {

@@ -50,14 +50,19 @@ public final class ReportBuilder {
 
     /** @param violationCount the result of the history check */
     public static Report buildReport(HistoryReader history, long violationCount) {
+        return readHistory(history).assembleReport(violationCount);
+    }
+
+    /** Does the part of {@link #buildReport} that can run beside the history check. */
+    public static ReportBuilder readHistory(HistoryReader history) {
         var builder = new ReportBuilder(history);
         builder.readRounds();
         history.listFiles(HistoryTables.DEVICE_LOG).parallelStream()
                 .forEach(file -> history.forEachRow(HistoryTables.DEVICE_LOG, file, builder::recordRow));
-        return builder.assembleReport(violationCount);
+        return builder;
     }
 
-    private Report assembleReport(long violationCount) {
+    public Report assembleReport(long violationCount) {
         List<SimulatorRecord> simulators = history.readRecords(HistoryFile.SIMULATOR);
         long endMicros = simulators.stream()
                 .mapToLong(SimulatorRecord::endMicros)

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 
 /**
@@ -26,10 +27,12 @@ public record RunResult(Report report, CheckReport check, List<String> violation
     public static RunResult evaluateHistory(Path directory, Consumer<String> progressListener) throws IOException {
         progressListener.accept("Checking the history");
         var history = new HistoryReader(directory);
+        var reportBuilder =
+                ForkJoinTask.adapt(() -> ReportBuilder.readHistory(history)).fork();
         CheckReport check = HistoryChecker.checkHistory(history, ScenarioRunner.throttleProgress(progressListener));
         Files.writeString(directory.resolve("check.txt"), check.formatSummary());
         List<String> violations = Files.readAllLines(directory.resolve(VIOLATIONS_FILE));
-        Report report = ReportBuilder.buildReport(history, check.getViolationCount() + violations.size());
+        Report report = reportBuilder.join().assembleReport(check.getViolationCount() + violations.size());
         Mappers.JSON
                 .writerWithDefaultPrettyPrinter()
                 .writeValue(directory.resolve("report.json").toFile(), report);

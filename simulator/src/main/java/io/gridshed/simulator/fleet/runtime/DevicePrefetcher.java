@@ -16,6 +16,18 @@ final class DevicePrefetcher {
         this.network = network;
     }
 
+    /** Loads only what a datagram uses when it enters the link. Its delivery loads the rest. */
+    void prefetchReceivers(int[] slots, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += devices[slots[index]].slot;
+        }
+        for (int index = 0; index < count; index++) {
+            sum += devices[slots[index]].prefetchReceiver();
+        }
+        checksum = sum;
+    }
+
     void prefetchDevices(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {

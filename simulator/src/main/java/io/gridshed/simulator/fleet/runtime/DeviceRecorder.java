@@ -31,7 +31,7 @@ final class DeviceRecorder {
 
     /** Reads what {@link #logConfirmed} compares with. */
     long prefetchConfirmation() {
-        return confirmed == null ? 0 : confirmed.index();
+        return confirmedMicros;
     }
 
     /** Reads the logged commands; see {@link DevicePrefetcher}. */

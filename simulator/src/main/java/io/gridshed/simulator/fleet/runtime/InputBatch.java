@@ -40,7 +40,7 @@ final class InputBatch implements SharedSockets.Receiver {
 
     /** Passes the collected datagrams to their links. */
     void dispatchDatagrams() {
-        prefetcher.prefetchDevices(slots, count);
+        prefetcher.prefetchReceivers(slots, count);
         context.loop().updateTime();
         for (int index = 0; index < count; index++) {
             context.network()

@@ -69,6 +69,13 @@ final class SimulatedDevice extends DeviceHardware {
                 + (agent == null ? 0 : agent.getAppliedSequenceNumber().index());
     }
 
+    /** Reads the link, the recorder and the primary session. */
+    long prefetchReceiver() {
+        return link.getUplinkIdleMicros()
+                + recorder.prefetchCommands()
+                + (agent != null && agent.isConnected() ? 1 : 0);
+    }
+
     /** Reads the agent's timers, which are spread over most of its objects. */
     long prefetchAgent() {
         return agent == null ? 0 : agent.getNextDeadlineMillis() + agent.getIntervalEndMillis();
