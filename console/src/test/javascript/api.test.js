@@ -9,7 +9,10 @@ test("sends a change at once while reads occupy their four connections", async (
     await (path === "read" && readsMayFinish);
     return Response.json(path);
   });
-  const api = new ApiClient("token", () => {});
+  const api = new ApiClient(
+    () => "token",
+    () => {},
+  );
   const reads = Array.from({ length: 10 }, () => api.readJson("read"));
 
   assert.equal(await api.sendChange({ method: "POST", path: "cancel" }, "key"), "cancel");

@@ -11,7 +11,10 @@ test("keeps the largest differences of all steps, whatever their sign", async ({
     }));
     return Response.json({ changes });
   });
-  const api = new ApiClient("token", () => {});
+  const api = new ApiClient(
+    () => "token",
+    () => {},
+  );
   const version = /** @type {Api.ResultVersion} */ ({
     regions: [{ manifest: { event_id: "E1", region: "north", version: 2, page_count: 25 } }],
   });

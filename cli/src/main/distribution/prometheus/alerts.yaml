@@ -212,3 +212,9 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
           runbook: a-certificate-expires
+      - alert: GridshedApprovalOverridden
+        expr: max(gridshed_center_approvals_overridden) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A dispatcher has overridden the second approver within the last 8 hours."
+          runbook: an-approval-was-overridden

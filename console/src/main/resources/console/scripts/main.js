@@ -2,6 +2,7 @@
 
 import { ApiClient } from "./core/api.js";
 import { Context } from "./core/context.js";
+import { fetchIsSignOnEnabled, finishSignOn, getToken, readGrant, saveGrant, startSignOn } from "./core/credentials.js";
 import { html, patchChildren } from "./core/dom.js";
 import { parseAddress } from "./core/navigation.js";
 import { openCancelAllDialog } from "./dialogs/cancel-events.js";
@@ -25,7 +26,6 @@ import { renderShell, summarizeState } from "./views/shell.js";
 
 /** @import { Page } from "./core/context.js" */
 
-const TOKEN_KEY = "gridshed.token";
 const SIGN_OUT_REASON_KEY = "gridshed.sign-out-reason";
 const TICK_INTERVAL_MILLIS = 1000;
 
@@ -50,28 +50,38 @@ const PAGE_FACTORIES = {
 const root = document.body.appendChild(html.div());
 
 /** @param {string} [errorText] */
-function showSignIn(errorText) {
-  patchChildren(root, renderSignIn(signIn, errorText));
+async function showSignIn(errorText) {
+  /** @param {string} token */
+  const submitToken = (token) => {
+    saveGrant({ token });
+    signIn();
+  };
+  patchChildren(root, renderSignIn(submitToken, undefined, errorText));
+  if ((await fetchIsSignOnEnabled()) && !root.querySelector("header")) {
+    patchChildren(
+      root,
+      renderSignIn(submitToken, () => startSignOn().catch((error) => showSignIn(error.message)), errorText),
+    );
+  }
 }
 
-/** @param {string} token */
-async function signIn(token) {
+async function signIn() {
   /** @type {Api.Session} */
   let session;
   try {
-    session = await new ApiClient(token, () => sessionStorage.removeItem(TOKEN_KEY)).readJson("v1/session");
+    session = await new ApiClient(getToken, () => saveGrant(null)).readJson("v1/session");
   } catch (error) {
     showSignIn(/** @type {Error} */ (error).message);
     return;
   }
   if (!session.permissions.includes("read_events")) {
+    saveGrant(null);
     showSignIn(`The role ${session.principal.role} cannot use the console. Sign in with an operator's token.`);
     return;
   }
   // A form that is submitted twice must start one console.
   if (!root.querySelector("header")) {
-    sessionStorage.setItem(TOKEN_KEY, token);
-    startConsole(new ApiClient(token, (error) => signOut(error.message)), session);
+    startConsole(new ApiClient(getToken, (error) => signOut(error.message)), session);
   }
 }
 
@@ -81,7 +91,7 @@ async function signIn(token) {
  * @param {string} reason
  */
 function signOut(reason) {
-  sessionStorage.removeItem(TOKEN_KEY);
+  saveGrant(null);
   sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   location.reload();
 }
@@ -148,9 +158,9 @@ function createUnavailablePage({ principal, site }) {
   };
 }
 
-const storedToken = sessionStorage.getItem(TOKEN_KEY);
-if (storedToken) {
-  signIn(storedToken);
+await finishSignOn().catch((error) => sessionStorage.setItem(SIGN_OUT_REASON_KEY, error.message));
+if (readGrant()) {
+  signIn();
 } else {
   showSignIn(sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? undefined);
   sessionStorage.removeItem(SIGN_OUT_REASON_KEY);

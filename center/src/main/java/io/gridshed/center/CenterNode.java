@@ -17,12 +17,15 @@ import io.gridshed.center.reconciliation.RegionLinks;
 import io.gridshed.center.results.CenterResults;
 import io.gridshed.center.routes.CenterRoutes;
 import io.gridshed.center.routes.TelemetryRoutes;
+import io.gridshed.center.service.ApprovalService;
 import io.gridshed.center.service.CenterServices;
 import io.gridshed.center.service.ConnectorService;
+import io.gridshed.center.service.CustomerService;
 import io.gridshed.center.service.MeterService;
 import io.gridshed.center.service.RegionService;
 import io.gridshed.center.service.TelemetrySampler;
 import io.gridshed.center.service.TopologyService;
+import io.gridshed.center.signon.SignOnService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.results.ResultVersionChains;
@@ -116,6 +119,11 @@ public final class CenterNode {
                 OpenAdr.startOpenAdr(context, settings, replica, links, services.tokens(), results::getVersions);
         closer.register(openAdr::close);
         routes.addAll(openAdr.getRoutes());
+        routes.addAll(new CustomerService(replica, services.registry(), services.exemptions()).createRoutes());
+        var approvals = new ApprovalService(replica, services.events());
+        approvals.registerMetrics(context.metrics());
+        routes.addAll(approvals.createRoutes());
+        routes.addAll(SignOnService.createRoutes(context, services.audit()));
         routes.addAll(
                 new TelemetryRoutes(context, new TelemetrySampler(links, clock), services.tokens()::isTokenRevoked)
                         .createRoutes());

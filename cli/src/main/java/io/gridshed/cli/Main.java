@@ -38,6 +38,7 @@ import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
 import io.gridshed.cli.simulate.SimulateCapacityCommand;
 import io.gridshed.cli.simulate.SimulateCommand;
+import io.gridshed.cli.token.LoginCommand;
 import io.gridshed.cli.token.TokenCommand;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.IOException;
@@ -91,6 +92,8 @@ public final class Main {
             RegionCommand.class,
             TelemetryCommand.class,
             TokenCommand.class,
+            LoginCommand.class,
+            LoginCommand.Logout.class,
             AuditCommand.class,
             ResultsCommand.class,
             BaselineCommand.class,

@@ -63,18 +63,18 @@ function runWithSharedConnection(sendRead) {
 }
 
 export class ApiClient {
-  #token;
+  #getToken;
   #onUnauthenticated;
   #readCount = 0;
   /** @type {(() => void)[]} */
   #waitingReads = [];
 
   /**
-   * @param {string} token
+   * @param {() => string | Promise<string>} getToken
    * @param {(error: ApiError) => void} onUnauthenticated called when the node refuses the token
    */
-  constructor(token, onUnauthenticated) {
-    this.#token = token;
+  constructor(getToken, onUnauthenticated) {
+    this.#getToken = getToken;
     this.#onUnauthenticated = onUnauthenticated;
   }
 
@@ -156,7 +156,7 @@ export class ApiClient {
     try {
       const response = await fetch(path, {
         method,
-        headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json", ...headers },
+        headers: { Authorization: `Bearer ${await this.#getToken()}`, "Content-Type": "application/json", ...headers },
         body: body instanceof Blob ? body : JSON.stringify(body),
         signal: AbortSignal.timeout(timeoutMillis),
       });

@@ -2,7 +2,7 @@
 
 import { Monitor } from "../model/monitor.js";
 import { SubmissionRegistry } from "../model/submission-registry.js";
-import { Resource, SLOW_INTERVAL_MILLIS } from "./resource.js";
+import { LIVE_INTERVAL_MILLIS, Resource, SLOW_INTERVAL_MILLIS } from "./resource.js";
 import { TimeZone } from "./time-zone.js";
 
 /** @import { Submission } from "../model/submission.js" */
@@ -61,6 +61,10 @@ export class Context {
     /** The zone of times that concern no single region. */
     this.timeZone = this.getTimeZone(this.isCenter ? (session.regions[0]?.region ?? "") : session.site);
     this.monitor = new Monitor(api, () => this.getNowMillis(), renderConsole);
+    /** @type {Resource<Api.ApprovalPage> | undefined} */
+    this.approvals = this.isCenter
+      ? this.createResource(() => api.readJson("v1/approvals?limit=1000"), LIVE_INTERVAL_MILLIS)
+      : undefined;
     /** @type {SubmissionRegistry} */
     this.submissions = new SubmissionRegistry(this);
   }
@@ -116,6 +120,7 @@ export class Context {
   refreshData(isForced = false) {
     this.#clock.refreshValue();
     this.monitor.refreshState(isForced);
+    this.approvals?.refreshValue(isForced);
     this.notice?.updater?.refreshValue();
     this.submissions.refreshOutcomes();
     for (const { resource } of this.openDialogs) {

@@ -151,6 +151,9 @@ export class Submission {
   /** Is true only for a request that has committed, so that a replay never makes a change without the operator. */
   async #mayHaveNewOutcome() {
     const { monitor } = this.#context;
+    if (this.response?.approval_id) {
+      return true;
+    }
     if (this.response) {
       const pendingRegions = this.response.pending_regions;
       return monitor.health.value?.regions.some(

@@ -1,14 +1,15 @@
-/** @file The form that asks for a bearer token. */
+/** @file The form that asks for a bearer token, or starts single sign-on. */
 
 import { html } from "../core/dom.js";
-import { renderCallout } from "../views/components.js";
+import { renderButton, renderCallout } from "../views/components.js";
 import { renderField, renderForm } from "../views/forms.js";
 
 /**
  * @param {(token: string) => void} signIn
+ * @param {(() => void) | undefined} startSignOn
  * @param {string} [errorText]
  */
-export function renderSignIn(signIn, errorText) {
+export function renderSignIn(signIn, startSignOn, errorText) {
   return html.main(
     { class: "sign-in" },
     renderForm("panel stack", (values) => signIn(values.getText("token") ?? ""), [
@@ -20,6 +21,7 @@ export function renderSignIn(signIn, errorText) {
       ),
       errorText && renderCallout("critical", errorText),
       html.button({ class: "primary" }, "Sign in"),
+      startSignOn && renderButton("Use single sign-on", startSignOn),
       html.p({ class: "muted" }, "An administrator issues tokens with ", html.code("gridshed token create"), "."),
     ]),
   );

@@ -1,8 +1,9 @@
-/** @file The banners for stale data and for regions that are cut off or behind. They cannot be dismissed. */
+/** @file The banners for stale data, approvals, and regions that are cut off or behind. They cannot be dismissed. */
 
 import { localizeMessage } from "../core/api-messages.js";
 import { html } from "../core/dom.js";
-import { formatConstant, formatCount, formatDuration, formatNames } from "../core/format.js";
+import { formatConstant, formatCount, formatDuration, formatNames, formatTarget } from "../core/format.js";
+import { isOwnRequest, openApproveDialog, openRejectDialog } from "../dialogs/approval.js";
 import { renderButton } from "./components.js";
 
 /** @import { Context, Tone } from "../core/context.js" */
@@ -14,7 +15,30 @@ export function renderAlerts(context) {
   return html.div({ class: "alerts" }, [
     context.monitor.isStale() && renderStaleAlert(context),
     regions.map((region) => renderRegionAlert(context, region)),
+    context.approvals?.value?.items.map((approval) => renderApprovalAlert(context, approval)),
   ]);
+}
+
+/**
+ * @param {Context} context
+ * @param {Api.Approval} approval
+ */
+function renderApprovalAlert(context, approval) {
+  const subject = `${approval.creation ? "New event" : "Amend of"} ${approval.event_id}`;
+  const detail = `Requested by ${approval.requested_by}. All events together: ${formatTarget(approval.total_mw)}.`;
+  if (approval.override_reason) {
+    return renderAlert(
+      "critical",
+      `${subject}: emergency override of ${approval.approval_id}`,
+      `${detail} Reason: ${approval.override_reason}`,
+    );
+  }
+  const approveLabel = isOwnRequest(context, approval) ? "Emergency override" : "Approve";
+  const buttons = context.hasPermission("dispatch_events") && [
+    renderButton(approveLabel, () => openApproveDialog(context, approval), "small"),
+    renderButton("Reject", () => openRejectDialog(context, approval), "small"),
+  ];
+  return renderAlert("warning", `${subject} awaits approval ${approval.approval_id}`, detail, undefined, buttons);
 }
 
 /**

@@ -63,6 +63,7 @@ record EventDispatcher(OpenAdrSettings settings, CenterReplica replica, ObjectSt
                     }
                     setAnchors(link, planner, findEvent(base), modifiedMillis);
                     prepareOperation(operation, object.build(), event, program);
+                    quoter.limitUnlessGridOperator(operation);
                     if (operation.hasCreateEvent()) {
                         link.clearEventIds().addEventIds(base.getId());
                     }

@@ -10,6 +10,7 @@ import com.google.common.collect.Streams;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.reconciliation.RegionLinks;
+import io.gridshed.client.auth.Role;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.ProblemType;
@@ -105,6 +106,18 @@ public final class EventQuoter {
             // A region that has quoted is reachable, so its status checks the clock that dates the event.
             var _ = links.getLink(quotedRegions.iterator().next()).fetchStatus();
             quoteCreation(request, operation.clearCreateEvent());
+        }
+    }
+
+    /** Makes {@code operation} fail above the approval threshold, unless a grid operator's system has requested it. */
+    public void limitUnlessGridOperator(OperatorRequest.Builder operation) {
+        // The center polls a grid operator's server without a token.
+        boolean isGridOperator = operation.getTokenId().isEmpty()
+                || replica.readState(state -> state.getPolicies().findToken(operation.getTokenId()))
+                        .filter(token -> token.getRole().equals(Role.OPENADR.name()))
+                        .isPresent();
+        if (!isGridOperator) {
+            ApprovalSettings.readSettings(getConfig.get()).createRule().ifPresent(operation::setApprovalRule);
         }
     }
 

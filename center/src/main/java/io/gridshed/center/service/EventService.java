@@ -24,6 +24,7 @@ import io.gridshed.client.operator.TargetStep;
 import io.gridshed.core.center.EventTable;
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.dispatch.DispatchSettings;
@@ -51,6 +52,7 @@ public final class EventService {
     private final RegionLinks links;
     private final RequestRunner runner;
     private final EventQuoter quoter;
+    private final HeldRequests heldRequests;
     private final EventStatusCache statusCache;
     private final UnfinishedEventFilter unfinishedEvents;
     private final long roundIntervalMillis;
@@ -61,6 +63,7 @@ public final class EventService {
         this.replica = replica;
         this.links = links;
         runner = new RequestRunner(replica);
+        heldRequests = new HeldRequests(ApprovalSettings.readSettings(getConfig.get()), replica);
         quoter = new EventQuoter(getConfig, settings, replica, links);
         roundIntervalMillis = Math.max(
                 1,
@@ -79,12 +82,25 @@ public final class EventService {
 
     /** Quotes, commits and delivers a new event. */
     public OperationResponse createEvent(Caller caller, EventRequest request) {
-        return markStoppedEvent(
-                runRequest(caller, "create_event", request, operation -> quoter.prepareCreation(request, operation)));
+        return markStoppedEvent(runRequest(caller, "create_event", request, operation -> {
+            prepareCreation(request, operation);
+            heldRequests.addRule(operation, request);
+        }));
+    }
+
+    void prepareCreation(EventRequest request, OperatorRequest.Builder operation) {
+        quoter.prepareCreation(request, operation);
     }
 
     public OperationResponse amendEvent(Caller caller, String eventId, AmendRequest request) {
         Checks.checkName("event_id", eventId);
+        return markStoppedEvent(runRequest(caller, "amend_event", List.of(eventId, request), builder -> {
+            prepareAmend(eventId, request, builder);
+            heldRequests.addRule(builder, request);
+        }));
+    }
+
+    void prepareAmend(String eventId, AmendRequest request, OperatorRequest.Builder operation) {
         AmendEvent.Builder amendment = AmendEvent.newBuilder().setEventId(eventId);
         Optional.ofNullable(request.targetMw()).map(RegionViews::toWatts).ifPresent(amendment::setTargetWatts);
         Optional.ofNullable(request.start()).map(Instant::toEpochMilli).ifPresent(amendment::setStartMillis);
@@ -101,25 +117,24 @@ public final class EventService {
         if (!Boolean.TRUE.equals(request.confirm())) {
             amendment.setGuardLimits(quoter.getGuardLimits());
         }
-        return markStoppedEvent(runRequest(caller, "amend_event", List.of(eventId, request), operation -> {
-            // A request may repeat the event's start, which changes nothing however long ago it was.
-            boolean isStartUnchanged = amendment.hasStartMillis()
-                    && replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                            .filter(event -> event.getStartMillis() == amendment.getStartMillis())
-                            .isPresent();
-            if (isStartUnchanged || !quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
-                operation.setAmendEvent(amendment);
-                Scope scope = request.scope();
-                if (scope != null) {
-                    replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                            .ifPresent(event -> quoter.prepareScopeChange(event, scope, operation));
-                }
-                if (operation.hasAmendEvent() && !request.getLoadShape().equals(LoadShape.NONE)) {
-                    replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
-                            .ifPresent(event -> quoter.prepareShapeChange(event, request, operation));
-                }
+
+        // A request may repeat the event's start, which changes nothing however long ago it was.
+        boolean isStartUnchanged = amendment.hasStartMillis()
+                && replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                        .filter(event -> event.getStartMillis() == amendment.getStartMillis())
+                        .isPresent();
+        if (isStartUnchanged || !quoter.refuseUnconfirmedStart(request.start(), request.confirm(), operation)) {
+            operation.setAmendEvent(amendment);
+            Scope scope = request.scope();
+            if (scope != null) {
+                replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                        .ifPresent(event -> quoter.prepareScopeChange(event, scope, operation));
             }
-        }));
+            if (operation.hasAmendEvent() && !request.getLoadShape().equals(LoadShape.NONE)) {
+                replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                        .ifPresent(event -> quoter.prepareShapeChange(event, request, operation));
+            }
+        }
     }
 
     public OperationResponse cancelEvent(Caller caller, String eventId, CancelRequest request) {
@@ -241,7 +256,12 @@ public final class EventService {
 
     private OperationResponse runRequest(
             Caller caller, String action, Object arguments, Consumer<OperatorRequest.Builder> setOperation) {
-        return runner.awaitDelivery(
-                runner.commitRequest(caller, action, arguments, setOperation), settings.deliveryTimeout());
+        return awaitOutcome(runner.commitRequest(caller, action, arguments, setOperation));
+    }
+
+    OperationResponse awaitOutcome(Decision decision) {
+        return decision.getApprovalId().isEmpty()
+                ? runner.awaitDelivery(decision, settings.deliveryTimeout())
+                : heldRequests.describeOutcome(decision, settings.deliveryTimeout());
     }
 }

@@ -214,7 +214,7 @@ public final class RequestRunner {
                 .withOutcome("unknown", requestId, null));
     }
 
-    private static ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedRegions) {
+    static ProblemException createRefusal(Decision decision, Refusal refusal, List<String> refusedRegions) {
         ProblemType type = switch (refusal.getReason()) {
             case REASON_NOT_FOUND -> ProblemType.NOT_FOUND;
             case REASON_CONFIRMATION_REQUIRED -> ProblemType.CONFIRMATION_REQUIRED;

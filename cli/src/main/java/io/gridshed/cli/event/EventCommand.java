@@ -10,6 +10,7 @@ import io.gridshed.cli.operator.TextTable;
 import io.gridshed.client.operator.AmendRequest;
 import io.gridshed.client.operator.CancelRequest;
 import io.gridshed.client.operator.EventPreview;
+import io.gridshed.client.operator.EventRequest;
 import io.gridshed.client.operator.EventState;
 import io.gridshed.client.operator.EventStatus;
 import io.gridshed.client.operator.EventSummary;
@@ -37,6 +38,9 @@ import picocli.CommandLine.Parameters;
             EventCommand.Preview.class,
             EventCommand.Create.class,
             EventCommand.Amend.class,
+            ApprovalCommands.ListApprovals.class,
+            ApprovalCommands.Approve.class,
+            ApprovalCommands.Reject.class,
             EventCommand.Cancel.class,
             EventCommand.CancelAll.class,
             EventCommand.ShowStatus.class,
@@ -73,12 +77,16 @@ public final class EventCommand {
         @Option(names = "--name", paramLabel = "TEXT", description = "A description for other operators.")
         private @Nullable String name;
 
+        @Mixin
+        private ApprovalCommands.OverrideOption override = new ApprovalCommands.OverrideOption();
+
         @Option(names = "--confirm", description = CONFIRM_DESCRIPTION)
         private boolean isConfirmed;
 
         @Override
         protected OperationResponse sendChange(OperatorClient client, String idempotencyKey) throws IOException {
-            return client.createEvent(idempotencyKey, options.createRequest(getTimes(), eventId, name, isConfirmed));
+            EventRequest request = options.createRequest(getTimes(), eventId, name, isConfirmed);
+            return override.sendRequest(client, () -> client.createEvent(idempotencyKey, request));
         }
     }
 
@@ -139,6 +147,9 @@ public final class EventCommand {
                         + CommandedLoad.DEFAULT_LIMIT_PERCENT + "). If meters are wrong, the true shed rises with it.")
         private @Nullable Integer commandLimitPercent;
 
+        @Mixin
+        private ApprovalCommands.OverrideOption override = new ApprovalCommands.OverrideOption();
+
         @Option(names = "--confirm", description = CONFIRM_DESCRIPTION)
         private boolean isConfirmed;
 
@@ -156,24 +167,22 @@ public final class EventCommand {
                     : times.parseTime("--end", end, startTime);
             Instant scheduledStart = event != null && event.state() == EventState.SCHEDULED ? event.start() : null;
             List<TargetStep> steps = stepsFile == null ? null : StepFile.readSteps(stepsFile, times, scheduledStart);
-            return client.amendEvent(
-                    idempotencyKey,
-                    eventId,
-                    new AmendRequest(
-                            targetMw,
-                            startTime,
-                            endTime,
-                            restoreWindowS,
-                            commandLimitPercent,
-                            isConfirmed,
-                            steps,
-                            createScope(client),
-                            priority,
-                            shape.maxReboundMw,
-                            shape.maxRampMwPerMinute,
-                            shape.setpointOffsetCelsius,
-                            shape.cyclingOffPercent,
-                            shape.precoolS));
+            var request = new AmendRequest(
+                    targetMw,
+                    startTime,
+                    endTime,
+                    restoreWindowS,
+                    commandLimitPercent,
+                    isConfirmed,
+                    steps,
+                    createScope(client),
+                    priority,
+                    shape.maxReboundMw,
+                    shape.maxRampMwPerMinute,
+                    shape.setpointOffsetCelsius,
+                    shape.cyclingOffPercent,
+                    shape.precoolS);
+            return override.sendRequest(client, () -> client.amendEvent(idempotencyKey, eventId, request));
         }
 
         private @Nullable Scope createScope(OperatorClient client) {

@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.client.config.ClusterConfig;
-import io.gridshed.client.config.ClusterDirectory;
-import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.OperatorClient;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,20 +47,34 @@ public final class ConnectionOptions {
             names = "--token-file",
             paramLabel = "FILE",
             defaultValue = "${env:GRIDSHED_TOKEN_FILE}",
-            description = "A file with a bearer token (default: GRIDSHED_TOKEN_FILE, or secrets/admin.token).")
+            description =
+                    "A file with a bearer token (default: GRIDSHED_TOKEN_FILE, that of 'login', or secrets/admin.token).")
     private @Nullable Path tokenFile;
 
     public OperatorClient createClient() {
-        ClusterDirectory directory = dataDirectory.getClusterDirectory();
-        ClusterSecrets secrets = directory.getSecrets();
         return new OperatorClient(
-                getNodes(directory),
-                requireNonNullElse(authorityFile, secrets.getAuthorityCertificateFile()),
-                KeyFiles.readText(requireNonNullElse(tokenFile, secrets.getAdministratorTokenFile())),
-                OperatorClient.DEFAULT_RETRY_TIMEOUT);
+                getNodes(), getAuthorityFile(), createTokenSupplier(), OperatorClient.DEFAULT_RETRY_TIMEOUT);
     }
 
-    private List<URI> getNodes(ClusterDirectory directory) {
+    public Path getAuthorityFile() {
+        return requireNonNullElse(
+                authorityFile, dataDirectory.getClusterDirectory().getSecrets().getAuthorityCertificateFile());
+    }
+
+    public SignOnFile getSignOnFile() {
+        return SignOnFile.locateFile(dataDirectory.getClusterDirectory());
+    }
+
+    private Supplier<String> createTokenSupplier() {
+        SignOnFile signOn = getSignOnFile();
+        return tokenFile == null && Files.exists(signOn.file())
+                ? () -> signOn.readToken(getAuthorityFile())
+                : OperatorClient.supplyToken(KeyFiles.readText(requireNonNullElse(
+                        tokenFile,
+                        dataDirectory.getClusterDirectory().getSecrets().getAdministratorTokenFile())));
+    }
+
+    public List<URI> getNodes() {
         if (urls != null) {
             Checks.checkInput(
                     site.equals(ClusterConfig.CENTER), "--site cannot be combined with --url or GRIDSHED_URL");
@@ -69,7 +83,7 @@ public final class ConnectionOptions {
                     "--url=" + url + " must have the form https://HOST:PORT"));
             return urls;
         }
-        ClusterConfig config = directory.readConfig();
+        ClusterConfig config = dataDirectory.getClusterDirectory().readConfig();
         config.checkSite(site);
         return config.getSiteNodes(site).stream()
                 .map(NodeConfig::getOperatorUri)

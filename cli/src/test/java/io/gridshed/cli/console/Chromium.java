@@ -39,13 +39,14 @@ final class Chromium implements AutoCloseable {
     }
 
     /** Opens {@code url} in a new profile, whose time zone is not the regions'. */
-    ConsoleTab openTab(String url) {
+    ConsoleTab openTab(String url, String... otherUrls) {
         return new ConsoleTab(
                 browser.newContext(new Browser.NewContextOptions()
                         .setIgnoreHTTPSErrors(true)
                         .setTimezoneId("Asia/Tokyo")
                         .setViewportSize(1440, 900)),
-                url);
+                url,
+                otherUrls);
     }
 
     @Override

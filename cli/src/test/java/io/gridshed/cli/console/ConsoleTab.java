@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.deque.html.axecore.playwright.AxeBuilder;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.microsoft.playwright.APIResponse;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Locator;
@@ -29,7 +30,7 @@ final class ConsoleTab implements AutoCloseable {
     final Page page;
     private final List<String> defects = new ArrayList<>();
 
-    ConsoleTab(BrowserContext context, String url) {
+    ConsoleTab(BrowserContext context, String url, String... otherUrls) {
         page = context.newPage();
         page.setDefaultTimeout((double) ConsoleCluster.TIMEOUT.toMillis());
         page.onPageError(defects::add);
@@ -39,7 +40,7 @@ final class ConsoleTab implements AutoCloseable {
             }
         });
         page.onRequest(request -> {
-            if (!request.url().startsWith(url)) {
+            if (Lists.asList(url, otherUrls).stream().noneMatch(request.url()::startsWith)) {
                 defects.add("Request to " + request.url());
             }
         });

@@ -14,6 +14,7 @@ import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.verification.DeviceReadings;
 import io.gridshed.server.results.ResultEncoding;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,19 @@ class DeviceInteroperabilityTest {
     @Test
     void servesCalifornium() throws Exception {
         runEvent("californium", CaliforniumDevice::new);
+    }
+
+    @Test
+    void runsAnEventOfAClientThatIsGeneratedFromTheOpenApiDescription() throws Exception {
+        try (Closer closer = Closer.create()) {
+            for (Provisioning provisioning : enrollDevices("generated")) {
+                closer.register(new ExampleDevice(provisioning)).awaitSync();
+            }
+
+            assertThat(runGeneratedClient())
+                    .containsSubsequence(
+                            "acknowledged", "Devices have confirmed", "Amended to 0.005 MW", "is cancelled");
+        }
     }
 
     /** Starts two devices on a feeder called {@code name}, because an event keeps one as its control group. */
@@ -157,5 +171,33 @@ class DeviceInteroperabilityTest {
 
     private static ConditionFactory waitUntil() {
         return await().atMost(InProcessCluster.TIMEOUT).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(300));
+    }
+
+    /** The directory is within the checkout, so that TypeScript finds Node's types. */
+    private String runGeneratedClient() throws IOException, InterruptedException {
+        Path root = Path.of("..").toRealPath();
+        Path directory = Files.createTempDirectory(Path.of("target"), "generated-client");
+        Files.writeString(directory.resolve("package.json"), "{}");
+        Files.copy(root.resolve("examples/generated-client.ts"), directory.resolve("client.ts"));
+        var command = new ProcessBuilder(
+                "sh",
+                "-ec",
+                """
+                "$0/node_modules/.bin/openapi" --input "$0/docs/openapi-center.json" --output gridshed --useOptions --useUnionTypes
+                "$0/node_modules/.bin/tsc" --module nodenext --types node client.ts
+                NODE_EXTRA_CA_CERTS="$1/ca.pem" timeout 90 node client.js "$2" "$1/admin.token" generated
+                """,
+                root.toString(),
+                cluster.directory.getSecrets().directory().toString(),
+                cluster.directory
+                        .readConfig()
+                        .getNode("center-1")
+                        .getOperatorUri()
+                        .toString());
+        Process process =
+                command.directory(directory.toFile()).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+        return output;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.auth.Permission;
 import io.gridshed.client.auth.Role;
+import io.gridshed.client.auth.SignOn;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.ApiRequest;
 import io.gridshed.client.operator.OperatorClient;
@@ -125,7 +126,7 @@ class ApiDescriptionTest {
                 assertThat(listOperations(site))
                         .filteredOn(operation -> getErrorStatus(client, operation) != 401)
                         .extracting(Operation::path)
-                        .filteredOn(path -> !path.matches("/openadr3/3.1.0/auth/(server|token)"))
+                        .filteredOn(path -> !path.matches("/openadr3/3.1.0/auth/(server|token)|/v1/sign-on.*"))
                         .containsExactly("/health/live", "/health/ready", "/v1/openapi.json");
             }
         }
@@ -138,7 +139,12 @@ class ApiDescriptionTest {
                         && Stream.of(Role.VIEWER, Role.METRICS, Role.OPENADR_READER)
                                 .anyMatch(operation::isPermitted))
                 .extracting(Operation::path)
-                .containsOnly("/v1/event-previews", "/openadr3/3.1.0/auth/token");
+                .containsOnly(
+                        "/v1/event-previews",
+                        "/openadr3/3.1.0/auth/token",
+                        SignOn.AUTHORIZATIONS_PATH,
+                        SignOn.TOKENS_PATH,
+                        SignOn.RENEWALS_PATH);
     }
 
     /** An unknown query parameter is rejected after authorization and before the handler, so nothing changes. */

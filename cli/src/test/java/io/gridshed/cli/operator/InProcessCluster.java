@@ -99,7 +99,7 @@ public final class InProcessCluster implements Closeable {
         return dataDirectory;
     }
 
-    void startSite(String site) throws IOException {
+    public void startSite(String site) throws IOException {
         startSite(site, timeSource);
     }
 
@@ -115,7 +115,7 @@ public final class InProcessCluster implements Closeable {
         closer.register(context.node().isCenter() ? CenterNode.startNode(context) : RegionNode.startNode(context));
     }
 
-    void stopSite(String site) throws IOException {
+    public void stopSite(String site) throws IOException {
         nodes.remove(site).close();
     }
 

@@ -43,6 +43,8 @@ public enum Permission {
     APPROVE_PAYMENTS,
     /** The change feed, with the homes in the scope of each event. */
     READ_CHANGES,
+    /** Read one home's curtailments and opt-outs, opt it out, and remove the caller's own opt-outs. */
+    SERVE_CUSTOMERS,
     READ_AUDIT_LOG,
     READ_OPENADR,
     WRITE_OPENADR,

@@ -44,7 +44,7 @@ public record ClusterConfig(
     public static final String CENTER = CenterState.CENTER_SITE;
 
     private static final List<String> SETTINGS_SECTIONS =
-            List.of("archive", "center", "dispatch", "gateway", "openadr", "readings", "results");
+            List.of("approval", "archive", "center", "dispatch", "gateway", "oidc", "openadr", "readings", "results");
     private static final Pattern NAME = Pattern.compile("[a-z]([a-z0-9-]{0,46}[a-z0-9])?");
 
     public ClusterConfig {

@@ -3,7 +3,6 @@ package io.gridshed.client.operator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableSet;
@@ -28,6 +27,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import okhttp3.Call;
 import okhttp3.ConnectionPool;
@@ -54,22 +54,20 @@ final class ApiTransport implements AutoCloseable {
     private static final int MAX_FAILED_PROBE_COUNT = 4;
 
     private final List<URI> nodes;
-    private final String token;
+    private final Supplier<String> getToken;
     private final Duration retryTimeout;
     private final OkHttpClient http;
     private volatile int preferredIndex;
 
-    ApiTransport(List<URI> nodes, Path authorityFile, String token, Duration retryTimeout) {
-        this(nodes, HttpClients.createBuilder(authorityFile, Dns.SYSTEM), token, retryTimeout);
+    ApiTransport(List<URI> nodes, Path authorityFile, Supplier<String> getToken, Duration retryTimeout) {
+        this(nodes, HttpClients.createBuilder(authorityFile, Dns.SYSTEM), getToken, retryTimeout);
     }
 
-    ApiTransport(List<URI> nodes, OkHttpClient.Builder httpBuilder, String token, Duration retryTimeout) {
+    ApiTransport(List<URI> nodes, OkHttpClient.Builder httpBuilder, Supplier<String> getToken, Duration retryTimeout) {
         Checks.checkInput(!nodes.isEmpty(), "The site has no nodes");
-        Checks.checkInput(
-                !token.isEmpty() && CharMatcher.inRange('!', '~').matchesAllOf(token),
-                "The token is empty, or has spaces or characters outside ASCII");
+
         this.nodes = List.copyOf(nodes);
-        this.token = token;
+        this.getToken = getToken;
         this.retryTimeout = retryTimeout;
         http = httpBuilder
                 .connectionPool(new ConnectionPool(MAX_IDLE_CONNECTION_COUNT, 30, TimeUnit.SECONDS))
@@ -260,7 +258,7 @@ final class ApiTransport implements AutoCloseable {
         var builder = new Request.Builder()
                 .url(node.resolve(request.target()).toString())
                 .method(request.method(), request.method().equals("GET") ? null : createBody(request))
-                .header("Authorization", "Bearer " + token);
+                .header("Authorization", "Bearer " + getToken.get());
         // A large body is sent only once the node has accepted the token, and a file never waits in a paused node.
         if (request.isUpload() || request.body().sizeIfKnown().or(0L) > MAX_IMMEDIATE_BODY_BYTES) {
             builder.header("Expect", "100-continue");

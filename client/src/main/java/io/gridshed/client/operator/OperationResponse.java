@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusedRegions regions that were cut off, and therefore take no part in the event
  * @param stoppedEventState present if the event that this request created or amended has since ended or been cancelled
  * @param effectiveAt of an acknowledged move: from this time on, the destination owns the readings of all its devices, and can select them
+ * @param approvalId present while the request is pending because a second person must approve it
  */
 public record OperationResponse(
         Outcome outcome,
@@ -32,7 +33,8 @@ public record OperationResponse(
         List<String> pendingRegions,
         List<String> refusedRegions,
         @Nullable EventState stoppedEventState,
-        @Nullable Instant effectiveAt)
+        @Nullable Instant effectiveAt,
+        @Nullable String approvalId)
         implements StatusCodeProvider {
 
     public OperationResponse(
@@ -54,6 +56,7 @@ public record OperationResponse(
                 pendingRegions,
                 refusedRegions,
                 null,
+                null,
                 null);
     }
 
@@ -71,7 +74,8 @@ public record OperationResponse(
                 pendingRegions,
                 refusedRegions,
                 state,
-                effectiveAt);
+                effectiveAt,
+                approvalId);
     }
 
     /** Returns this response with {@code regions} pending, because their equipment has yet to confirm a release. */
@@ -110,7 +114,8 @@ public record OperationResponse(
                 pendingRegions,
                 refusedRegions,
                 stoppedEventState,
-                time);
+                time,
+                approvalId);
     }
 
     /** Returns a response for a request that took no known effect. */

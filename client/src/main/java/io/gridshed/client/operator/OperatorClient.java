@@ -3,6 +3,7 @@ package io.gridshed.client.operator;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.base.CharMatcher;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
@@ -51,10 +52,23 @@ public final class OperatorClient implements AutoCloseable {
 
     /** @param retryTimeout how long a request is repeated while no node can answer; zero tries each node once */
     public OperatorClient(List<URI> nodes, Path authorityFile, String token, Duration retryTimeout) {
-        transport = new ApiTransport(nodes, authorityFile, token, retryTimeout);
+        this(nodes, authorityFile, supplyToken(token), retryTimeout);
+    }
+
+    /** @param getToken is called for each attempt */
+    public OperatorClient(List<URI> nodes, Path authorityFile, Supplier<String> getToken, Duration retryTimeout) {
+        transport = new ApiTransport(nodes, authorityFile, getToken, retryTimeout);
         nodeClientFactory = () -> nodes.stream()
-                .map(node -> new OperatorClient(List.of(node), authorityFile, token, Duration.ZERO))
+                .map(node -> new OperatorClient(List.of(node), authorityFile, getToken, Duration.ZERO))
                 .toList();
+    }
+
+    /** Checks the form of a token that never changes. */
+    public static Supplier<String> supplyToken(String token) {
+        Checks.checkInput(
+                !token.isEmpty() && CharMatcher.inRange('!', '~').matchesAllOf(token),
+                "The token is empty, or has spaces or characters outside ASCII");
+        return () -> token;
     }
 
     /** Returns a client without failover for each node. The caller closes them. */

@@ -56,6 +56,7 @@ public final class CenterState {
     private final EventTable events;
     private final MeterRegistry meters;
     private final OpenAdrTable openAdr;
+    private final ApprovalTable approvals;
     private final CellTable cells = new CellTable();
     private final Outbox outbox = new Outbox();
     private final DeviceDirectory directory = new DeviceDirectory();
@@ -91,6 +92,7 @@ public final class CenterState {
         events = new EventTable(store);
         openAdr = new OpenAdrTable(events, resultVersions, store);
         decisions = new DecisionTable(store);
+        approvals = new ApprovalTable(events, decisions);
         meters = new MeterRegistry(store);
         auditLog = new AuditLog(store);
         ledger = new PaymentLedger(store);
@@ -116,6 +118,10 @@ public final class CenterState {
 
     public OpenAdrTable getOpenAdr() {
         return openAdr;
+    }
+
+    public ApprovalTable getApprovals() {
+        return approvals;
     }
 
     public CellTable getCells() {
@@ -271,6 +277,7 @@ public final class CenterState {
                         FeederLimitStore.splitLimits(policies.getFeederLimits()),
                         SnapshotRecord.Builder::setFeederLimits),
                 wrapAll(policies.listTokens(), SnapshotRecord.Builder::setToken),
+                wrapAll(approvals.listRequests(), SnapshotRecord.Builder::setHeldRequest),
                 wrapAll(events.listUnsealedEvents(), SnapshotRecord.Builder::setEvent),
                 wrapAll(openAdr.listAllObjects(), SnapshotRecord.Builder::setOpenadrObject),
                 wrapAll(List.of(resultVersions.captureSnapshot()), SnapshotRecord.Builder::setResultVersions));
@@ -298,6 +305,7 @@ public final class CenterState {
             case FEEDER_LIMITS -> policies.putFeederLimits(record.getFeederLimits());
             case TOPOLOGY -> policies.putTopology(record.getTopology());
             case MAPPING -> policies.putMapping(record.getMapping());
+            case HELD_REQUEST -> approvals.putRequest(record.getHeldRequest());
             case TOKEN -> policies.putToken(record.getToken());
             case EVENT -> events.putEvent(record.getEvent());
             case OPENADR_OBJECT -> openAdr.putObject(record.getOpenadrObject());
@@ -383,10 +391,24 @@ public final class CenterState {
             case REFUSAL ->
                 Decision.newBuilder().setRefusal(request.getRefusal()).build();
             case CREATE_EVENT ->
-                events.createEvent(excludeRolledBackCells(request.getCreateEvent()), nowMillis, earliestMillis);
+                approvals.applyOperation(
+                        request,
+                        nowMillis,
+                        earliestMillis,
+                        gate -> events.createEvent(
+                                excludeRolledBackCells(request.getCreateEvent()), nowMillis, earliestMillis, gate));
             case AMEND_EVENT ->
-                openAdr.amendEvent(excludeRolledBackCells(request.getAmendEvent()), nowMillis, earliestMillis);
-            case CANCEL_EVENTS -> openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis);
+                approvals.applyOperation(
+                        request,
+                        nowMillis,
+                        earliestMillis,
+                        gate -> openAdr.amendEvent(
+                                excludeRolledBackCells(request.getAmendEvent()), nowMillis, earliestMillis, gate));
+            case CANCEL_EVENTS ->
+                approvals.withdrawRequests(
+                        request.getCancelEvents(),
+                        openAdr.cancelEvents(request.getCancelEvents(), nowMillis, earliestMillis));
+            case REJECT_APPROVAL_ID -> approvals.rejectRequest(request.getRejectApprovalId(), request.getPrincipal());
             case ADD_RESTRICTION ->
                 restrictions.addRestriction(
                         requestId,

@@ -225,7 +225,7 @@ public final class EventTable {
                 : Optional.empty();
     }
 
-    Decision createEvent(CreateEvent request, long nowMillis, long earliestMillis) {
+    Decision createEvent(CreateEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
         Map<String, Double> capacities = new TreeMap<>(request.getCapacityWattsMap());
         EventRecord draft = request.getEvent().toBuilder()
                 .setQuotedCapacityWatts(capacities.values().stream().reduce(0.0, Double::sum))
@@ -264,14 +264,16 @@ public final class EventTable {
                 .forEach((region, watts) -> event.putShares(
                         region,
                         Share.newBuilder().setWatts(watts).setRevision(1).build()));
-        return Decision.newBuilder()
-                .addEvents(putEvent(event.build()))
+        Decision decision = gate.reviewDecision(Decision.newBuilder()
+                .addEvents(event)
                 .addAllRefusedRegions(unreachable)
-                .build();
+                .build());
+        decision.getEventsList().forEach(this::putEvent);
+        return decision;
     }
 
     /** @param earliestMillis a time that has passed, even if {@code nowMillis} is from a clock that is ahead */
-    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis) {
+    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
         EventRecord current = findEvent(request.getEventId()).orElse(null);
         if (current == null) {
             return Decisions.refuseAsUnknown("event_id", List.of(request.getEventId()));
@@ -285,8 +287,9 @@ public final class EventTable {
         // A time that an operator gives is checked against the node's own, since a lower bound would let a past one
         // through.
         boolean hasTime = !request.getReplacesAllSteps() && (request.hasStartMillis() || request.hasEndMillis());
-        Decision decision = new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis)
-                .decideAmend();
+        Decision decision = gate.reviewDecision(
+                new EventAmendment(current, request, hasTime ? nowMillis : earliestMillis, earliestMillis)
+                        .decideAmend());
         decision.getEventsList().forEach(this::putEvent);
         return decision;
     }

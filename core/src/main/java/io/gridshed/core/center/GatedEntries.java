@@ -17,6 +17,7 @@ public final class GatedEntries {
                     CREATE_EVENT,
                     AMEND_EVENT,
                     CANCEL_EVENTS,
+                    REJECT_APPROVAL_ID,
                     ADD_RESTRICTION,
                     REMOVE_RESTRICTION_ID,
                     REVOKE_TOKEN_ID,

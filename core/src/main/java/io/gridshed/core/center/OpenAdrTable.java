@@ -124,7 +124,7 @@ public final class OpenAdrTable {
     }
 
     /** Applies an amend. An operator's end of an OpenADR event holds until the grid operator's next step that sheds. */
-    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis) {
+    Decision amendEvent(AmendEvent request, long nowMillis, long earliestMillis, ApprovalTable.Gate gate) {
         long endMillis = request.getEndMillis();
         List<EventStep> steps = events.findEvent(request.getEventId())
                 .map(EventRecord::getStepsList)
@@ -139,7 +139,7 @@ public final class OpenAdrTable {
                 && findObject(OpenAdrObject.Type.TYPE_EVENT, request.getEventId())
                         .isPresent();
         if (!keepsLaterSteps) {
-            return events.amendEvent(request, nowMillis, earliestMillis);
+            return events.amendEvent(request, nowMillis, earliestMillis, gate);
         }
         AmendEvent.Builder pause = request.toBuilder().clearEndMillis();
         if (endMillis < laterSteps.getFirst().getStartMillis()) {
@@ -148,7 +148,7 @@ public final class OpenAdrTable {
                     /* endMillis= */ laterSteps.getFirst().getStartMillis(),
                     0));
         }
-        return events.amendEvent(pause.addAllSteps(laterSteps).build(), nowMillis, earliestMillis);
+        return events.amendEvent(pause.addAllSteps(laterSteps).build(), nowMillis, earliestMillis, gate);
     }
 
     List<OpenAdrObject> listAllObjects() {

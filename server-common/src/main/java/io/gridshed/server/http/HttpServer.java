@@ -277,7 +277,8 @@ public final class HttpServer implements AutoCloseable {
 
     private static void checkQueryParameters(Route route, Context exchange) {
         for (String name : exchange.queryParamMap().keySet()) {
-            if (!route.queryParameters().containsKey(name)) {
+            // An identity provider redirects to the console with parameters of its own choice.
+            if (!route.queryParameters().containsKey(name) && !route.path().equals("/")) {
                 throw new InvalidInputException("unknown query parameter '%s'; expected one of %s"
                         .formatted(name, route.queryParameters().keySet()));
             }

@@ -79,7 +79,10 @@ public final class OpenApi {
                     describeContent(route.responseContent())
                             .put("description", "Committed, but not yet in effect in the pending regions."));
         }
-        responses.putObject("default").put("$ref", "#/components/responses/Problem");
+        // Some generators take a default response for a successful one.
+        for (String statusRange : List.of("4XX", "5XX")) {
+            responses.putObject(statusRange).put("$ref", "#/components/responses/Problem");
+        }
         return operation;
     }
 
@@ -98,7 +101,11 @@ public final class OpenApi {
         description
                 .putObject("content")
                 .putObject(content.mediaType())
-                .set("schema", schemas.getSchema(requireNonNullElse(content.schemaType(), String.class)));
+                .set(
+                        "schema",
+                        content.mediaType().endsWith("form-urlencoded")
+                                ? description.objectNode().put("type", "object")
+                                : schemas.getSchema(requireNonNullElse(content.schemaType(), String.class)));
         return description;
     }
 

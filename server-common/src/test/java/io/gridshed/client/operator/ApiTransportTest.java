@@ -103,7 +103,7 @@ class ApiTransportTest {
         var transport = new ApiTransport(
                 List.of(URI.create("http://center.test:" + port)),
                 HttpClients.createBuilder(null, _ -> addresses).proxy(Proxy.NO_PROXY),
-                "token",
+                () -> "token",
                 Duration.ofSeconds(30));
         closer.register(transport::close);
         ApiRequest request = ApiRequest.createRequest("POST", "/").withAttemptTimeout(Duration.ofSeconds(1));
@@ -153,7 +153,10 @@ class ApiTransportTest {
         ClusterInitializer.initializeCluster(
                 directory, new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 1, 0, 300).createConfigOnFreePorts());
         var transport = new ApiTransport(
-                List.of(nodes), directory.getSecrets().getAuthorityCertificateFile(), "token", Duration.ofSeconds(30));
+                List.of(nodes),
+                directory.getSecrets().getAuthorityCertificateFile(),
+                () -> "token",
+                Duration.ofSeconds(30));
         closer.register(transport::close);
         return transport;
     }

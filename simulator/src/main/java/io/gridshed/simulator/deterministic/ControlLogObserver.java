@@ -7,20 +7,23 @@ import com.google.protobuf.TextFormat;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
+import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
 import io.gridshed.simulator.deterministic.runtime.RunObserver;
 
-/** Traces the committed entries of one region's control log, and counts the rounds that lost a race. */
+/** Traces the committed entries of one region's control log, checks their approvals, and counts the rounds that lost a race. */
 final class ControlLogObserver {
     private final String region;
+    private final SimulationContext context;
     private final RunObserver observer;
     private long presenceLogIndex;
 
-    ControlLogObserver(String region, RunObserver observer) {
+    ControlLogObserver(String region, SimulationContext context) {
         this.region = region;
-        this.observer = observer;
+        this.context = context;
+        observer = context.observer();
     }
 
     void observeEntry(byte[] content, AppliedEntry applied) {
@@ -35,6 +38,17 @@ final class ControlLogObserver {
             countRound(entry.getRound(), result);
         } else if (entry.hasPresence()) {
             presenceLogIndex = applied.index();
+        } else if (entry.hasEventSpec()) {
+            checkApproval(entry.getEventSpec());
+        }
+    }
+
+    /** Every command of an event follows such an entry. */
+    private void checkApproval(EventSpec spec) {
+        if (spec.getTotalTargetWatts() > context.parameters().getApprovalThresholdWatts()
+                && !context.model().approvedEventIds.contains(spec.getEventId())) {
+            observer.reportViolation("region=%s got event_id=%s above the threshold without an approval"
+                    .formatted(region, spec.getEventId()));
         }
     }
 

@@ -40,7 +40,6 @@ import java.util.random.RandomGenerator;
 
 /** One server process: the production subsystems of a node, on simulated threads, time, logs and channels. */
 abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, CenterProgram {
-    private static final Principal OPERATOR = new Principal("simulation", "operator", Role.ADMINISTRATOR, null);
 
     final SimulatedProcess process;
     final RpcEndpoint endpoint;
@@ -85,10 +84,11 @@ abstract sealed class NodeProgram implements NodeRuntime permits CellProgram, Ce
                         && candidate.path().equals(call.path()))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("No route serves call=" + call));
+        var principal = new Principal("token-" + call.principal(), call.principal(), Role.ADMINISTRATOR, null);
         var output = new ByteArrayOutputStream();
         try {
             route.handler()
-                    .handleRequest(new Request(new SimulatedExchange(call, idempotencyKey), route, OPERATOR), output);
+                    .handleRequest(new Request(new SimulatedExchange(call, idempotencyKey), route, principal), output);
             return new ApiResponse(output.toString(StandardCharsets.UTF_8), null);
         } catch (IOException | RuntimeException e) {
             Problem problem = Problems.fromException(e);

@@ -60,6 +60,11 @@ final class SimulatedConfiguration {
                         parameters.answersPendingEarly()
                                 ? Map.of("exemption_timeout", Duration.ofSeconds(1))
                                 : Map.of())
+                .withSettings(
+                        "approval",
+                        parameters.hasApprovals()
+                                ? Map.of("threshold_mw", parameters.getApprovalThresholdWatts() / 1e6)
+                                : Map.of())
                 .withSettings("dispatch", parameters.createDispatchSettings())
                 .withSettings(
                         "results",

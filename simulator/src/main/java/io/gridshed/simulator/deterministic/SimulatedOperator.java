@@ -21,6 +21,7 @@ import io.gridshed.simulator.history.ReferenceClock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -104,6 +105,7 @@ final class SimulatedOperator {
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final SimulatedProcess process;
+    private final SimulatedApprover approver;
     private final List<Change> changes = new ArrayList<>();
     private final List<String> openTasks = new ArrayList<>();
     private final Multiset<String> lossCounts = HashMultiset.create();
@@ -112,6 +114,7 @@ final class SimulatedOperator {
     SimulatedOperator(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         this.cluster = cluster;
+        approver = new SimulatedApprover(context, this);
         process = new SimulatedProcess(new Host(
                 "operator", "operator", context.parameters().serverLatencyMicros(), context.queue(), context.random()));
     }
@@ -291,10 +294,19 @@ final class SimulatedOperator {
                     change,
                     sentMicros,
                     problem == null
-                            ? response.parseJson(OperationResponse.class)
+                            ? handleApproval(change, response.parseJson(OperationResponse.class))
                             : OperationResponse.fromProblem(change.requestId, problem)
                                     .orElseGet(() -> createUnknownOutcome(INVALID)));
         });
+    }
+
+    /** A held request may take effect at any later time, or never. For the checkers that is an unknown outcome. */
+    private OperationResponse handleApproval(Change change, OperationResponse response) {
+        if (response.approvalId() == null) {
+            return response;
+        }
+        approver.handleHeldRequest(response.approvalId(), Objects.requireNonNull(change.description.eventId()));
+        return createUnknownOutcome("The request awaits approval");
     }
 
     private void finishAttempt(Change change, long sentMicros, OperationResponse response) {

@@ -17,6 +17,7 @@ import java.util.List;
  * @param hasOneBusyDevice whether most requests for devices name the same one
  * @param answersPendingEarly whether the center waits only a second for a registry change to be delivered
  * @param hasConnectors whether every other home uses an MQTT connector, and there are chargers too
+ * @param hasApprovals whether large events need a second person
  */
 record SimulationParameters(
         int deviceCount,
@@ -38,7 +39,8 @@ record SimulationParameters(
         int resultDelaySeconds,
         boolean hasOneBusyDevice,
         boolean answersPendingEarly,
-        boolean hasConnectors) {
+        boolean hasConnectors,
+        boolean hasApprovals) {
     static final int READING_INTERVAL_SECONDS = 60;
 
     static SimulationParameters drawParameters(long seed, SeededRandom random) {
@@ -65,7 +67,13 @@ record SimulationParameters(
                 random.nextInt(5, 60),
                 random.drawBoolean(0.3),
                 random.drawBoolean(0.3),
-                seed % 8 == 3);
+                seed % 8 == 3,
+                seed % 16 == 5);
+    }
+
+    /** About half of the drawn targets exceed it. */
+    long getApprovalThresholdWatts() {
+        return hasApprovals ? (long) (0.45 * deviceCount * HomeHardware.RATED_WATTS) : Long.MAX_VALUE;
     }
 
     /** A cell of six voters has three zones, and the center then has a node in each. */

@@ -4,8 +4,10 @@ import com.google.common.collect.Iterables;
 import io.gridshed.client.operator.ExemptionRequest;
 import io.gridshed.simulator.check.Promise;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The parts of the model, and the curtailments that are compared with them at the end of a run. */
 public final class ReferenceModel {
@@ -14,6 +16,9 @@ public final class ReferenceModel {
     public final ExemptionModel exemptions = new ExemptionModel(registry);
     public final ReadingModel readings = new ReadingModel(registry);
     public final ResultModel results;
+
+    /** The events for which a second person's approval or an override has been sent. */
+    public final Set<String> approvedEventIds = new HashSet<>();
 
     private final ModelReport report;
     private final List<Curtailment> transmissions = new ArrayList<>();

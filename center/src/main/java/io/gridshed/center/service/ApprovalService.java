@@ -1,0 +1,168 @@
+package io.gridshed.center.service;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.Page;
+import io.gridshed.client.http.PageRequest;
+import io.gridshed.client.operator.AmendRequest;
+import io.gridshed.client.operator.Approval;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.EventRequest;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.HeldRequest;
+import io.gridshed.core.center.proto.OperatorRequest;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.registry.RegionViews;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Lists, approves and rejects the requests that await a second person. */
+public record ApprovalService(CenterReplica replica, EventService events) {
+    public List<Route> createRoutes() {
+        String itemPath = Approval.PATH + "/{approval_id}";
+        return List.of(
+                Route.defineRoute(
+                                "GET",
+                                Approval.PATH,
+                                Permission.READ_EVENTS,
+                                "List the requests that await approval, and recent overrides")
+                        .respondWithPage(Approval.class, request -> listApprovals(request.getPageRequest())),
+                Route.defineRoute(
+                                "POST",
+                                itemPath + "/approve",
+                                Permission.DISPATCH_EVENTS,
+                                "Approve another person's request")
+                        .acceptJson(Approval.Request.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> approveRequest(
+                                        Caller.fromRequest(request),
+                                        request.getPathParameter("approval_id"),
+                                        request.readJson(Approval.Request.class))),
+                Route.defineRoute(
+                                "POST",
+                                itemPath + "/reject",
+                                Permission.DISPATCH_EVENTS,
+                                "Reject or withdraw a request")
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> rejectRequest(
+                                        Caller.fromRequest(request), request.getPathParameter("approval_id"))));
+    }
+
+    public void registerMetrics(MeterRegistry metrics) {
+        Gauge.builder("gridshed.center.approvals.pending", () -> countRequests(false))
+                .register(metrics);
+        Gauge.builder("gridshed.center.approvals.overridden", () -> countRequests(true))
+                .register(metrics);
+    }
+
+    private long countRequests(boolean isOverridden) {
+        return replica.readState(this::listRequests).stream()
+                .filter(held -> held.getOverrideReason().isEmpty() != isOverridden)
+                .count();
+    }
+
+    private List<HeldRequest> listRequests(CenterState state) {
+        return state.getApprovals().listRequests().stream()
+                .filter(held -> replica.getEpochMillis() < held.getExpiresMillis())
+                .sorted(Comparator.comparing(HeldRequest::getApprovalId))
+                .toList();
+    }
+
+    private Page<Approval> listApprovals(PageRequest page) {
+        return Page.collectPage(
+                replica.readCurrentState(this::listRequests).stream()
+                        .filter(held -> held.getApprovalId().compareTo(Strings.nullToEmpty(page.cursor())) > 0),
+                page.limit(),
+                HeldRequest::getApprovalId,
+                ApprovalService::describeRequest);
+    }
+
+    /** Quotes the request anew, because capacities and the present time have changed since it was held. */
+    private OperationResponse approveRequest(Caller caller, String approvalId, Approval.Request request) {
+        return closeRequest(caller, "approve_request", approvalId, List.of(approvalId, request), operation -> {
+            HeldRequest held = replica.readCurrentState(
+                            state -> state.getApprovals().findOpenRequest(approvalId))
+                    .orElse(null);
+            if (held == null) {
+                operation.setRefusal(
+                        replica.readState(state -> state.getApprovals().refuseAsClosed(approvalId))
+                                .getRefusal());
+                return;
+            }
+            if (held.getIsAmend()) {
+                events.prepareAmend(held.getEventId(), parseRequest(held, AmendRequest.class), operation);
+            } else {
+                events.prepareCreation(parseRequest(held, EventRequest.class), operation);
+            }
+            operation
+                    .setAction(request.overrideReason() == null ? "approve_request" : "override_approval")
+                    .setDetail(Mappers.JSON
+                            .<ObjectNode>valueToTree(request)
+                            .put("event_id", held.getEventId())
+                            .put("approval_id", approvalId)
+                            .put("requested_by", held.getPrincipal())
+                            .toString())
+                    .getGrantApprovalBuilder()
+                    .setApprovalId(approvalId)
+                    .setOverrideReason(Strings.nullToEmpty(request.overrideReason()));
+        });
+    }
+
+    private OperationResponse rejectRequest(Caller caller, String approvalId) {
+        return closeRequest(
+                caller,
+                "reject_request",
+                approvalId,
+                approvalId,
+                operation -> operation.setRejectApprovalId(approvalId));
+    }
+
+    private OperationResponse closeRequest(
+            Caller caller,
+            String action,
+            String approvalId,
+            Object arguments,
+            Consumer<OperatorRequest.Builder> setOperation) {
+        Checks.checkName("approval_id", approvalId);
+        Decision decision = new RequestRunner(replica).commitRequest(caller, action, arguments, setOperation);
+        // A restored center must not hold the request again.
+        replica.readCurrentState(state -> state.getApprovals().findOutcome(approvalId))
+                .ifPresent(outcome -> replica.protectDecision(outcome).join());
+        return events.awaitOutcome(decision);
+    }
+
+    private static Approval describeRequest(HeldRequest held) {
+        return new Approval(
+                held.getApprovalId(),
+                held.getEventId(),
+                held.getPrincipal(),
+                RegionViews.toMegawatts(held.getTotalWatts()),
+                Instant.ofEpochMilli(held.getExpiresMillis()),
+                held.getIsAmend() ? null : parseRequest(held, EventRequest.class),
+                held.getIsAmend() ? parseRequest(held, AmendRequest.class) : null,
+                Strings.emptyToNull(held.getOverrideReason()));
+    }
+
+    private static <T> T parseRequest(HeldRequest held, Class<T> type) {
+        try {
+            ObjectNode request = Mappers.JSON.readValue(held.getRequestJson(), ObjectNode.class);
+            return Mappers.JSON.treeToValue(
+                    held.getIsAmend() ? request : request.put("event_id", held.getEventId()), type);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

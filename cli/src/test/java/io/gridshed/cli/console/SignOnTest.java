@@ -1,0 +1,179 @@
+package io.gridshed.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.gridshed.cli.Main;
+import io.gridshed.cli.operator.InProcessCluster;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.config.ClusterDirectory;
+import io.gridshed.client.config.ClusterSecrets;
+import io.gridshed.client.config.NodePort;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.server.cluster.ClusterInitializer;
+import io.gridshed.server.cluster.SecretGenerator;
+import io.gridshed.server.node.SystemTimeSource;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Signs in with Chromium at npm's {@code oidc-provider}, for the console and for the CLI. */
+class SignOnTest {
+    private static final Duration TOKEN_LIFETIME = Duration.ofSeconds(6);
+
+    @TempDir
+    private Path directory;
+
+    private InProcessCluster cluster;
+    private Chromium browser;
+    private String issuer;
+    private String consoleUrl;
+    private int loginPort;
+
+    @Test
+    void mapsGroupsToRolesAndEndsTheAccessOfADisabledUser() throws IOException {
+        ClusterConfig config = InProcessCluster.createConfig(List.of("north"), ZoneOffset.UTC, 300);
+        ClusterDirectory files = ClusterDirectory.locateCluster(directory.resolve("cluster"));
+        ClusterInitializer.initializeCluster(files, config);
+        consoleUrl = config.getNode("center-1").getOperatorUri() + "/";
+        // A center node does not use this port.
+        loginPort = config.getNode("center-1").getPort(NodePort.MQTT);
+        Process provider = startProvider(files.getSecrets());
+        try (var chromium = new Chromium()) {
+            browser = chromium;
+            issuer = provider.inputReader()
+                    .lines()
+                    .filter(line -> line.startsWith("https:"))
+                    .findFirst()
+                    .orElseThrow();
+            Files.writeString(files.getSecrets().directory().resolve("oidc.secret"), "client-secret");
+            files.writeConfig(
+                    config.withSettings("oidc", Mappers.YAML.readTree("""
+                    {issuer: "%s", client_id: gridshed, client_secret_file: oidc.secret, ca_file: ca.pem, token_lifetime: %s,
+                     roles: [{group: control-room, role: dispatcher}, {group: staff, role: viewer}]}
+                    """.formatted(issuer, TOKEN_LIFETIME))));
+            try (var started = new InProcessCluster(directory.resolve("cluster"), SystemTimeSource.INSTANCE)) {
+                cluster = started;
+                cluster.awaitRegions();
+                checkUserWithoutRole();
+                checkDispatcher();
+                checkOutage(provider);
+            }
+        } finally {
+            provider.destroyForcibly();
+        }
+    }
+
+    private void checkUserWithoutRole() throws IOException {
+        setGroups(Map.of("guest", List.of("visitors")));
+        try (ConsoleTab tab = signInToConsole("guest")) {
+            tab.awaitText(".sign-in", "none of the groups=[\"visitors\"] of guest@utility.example");
+        }
+    }
+
+    private void checkDispatcher() throws IOException {
+        cluster.runForJson(
+                "device import",
+                Files.writeString(
+                        directory.resolve("devices.csv"),
+                        "device_id,region,device_type,rated_kw\nd1,north,battery,5\n"));
+        setGroups(Map.of("ada", List.of("staff", "control-room")));
+        try (ConsoleTab tab = signInToConsole("ada")) {
+            tab.awaitText("body", "ada@utility.example", "dispatcher");
+            assertThat(signInToCli("ada")).contains("Signed in as ada@utility.example with role=dispatcher");
+            Instant firstExpiry = Instant.now().plus(TOKEN_LIFETIME);
+            await().atMost(InProcessCluster.TIMEOUT).until(() -> Instant.now().isAfter(firstExpiry));
+
+            cluster.runForJson("event create --target-mw 1 --duration 1h --confirm --event-id after-renewal");
+            cluster.runForJson("event status after-renewal --site north");
+            tab.awaitText("main", "after-renewal");
+            assertThat(cluster.runCli("token list").err())
+                    .contains("principal=ada@utility.example has role=dispatcher");
+            assertThat(cluster.runCli("audit list").out()).containsPattern("ada@utility.example +sign_in");
+
+            setGroups(Map.of());
+            tab.awaitText(".sign-in", "has expired");
+            tab.findButton("Use single sign-on").waitFor();
+            tab.inspectPage("sign-on");
+            await().atMost(InProcessCluster.TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(cluster.runCli("event list").err()).contains("invalid_grant", "gridshed login"));
+        }
+    }
+
+    private void checkOutage(Process provider) throws IOException {
+        provider.destroyForcibly().onExit().join();
+        assertThat(cluster.runCli("event list").err()).contains("does not answer");
+        assertThat(cluster.runCli("logout").exitStatus()).isZero();
+
+        assertThat(cluster.runForJson("event cancel after-renewal --site north")
+                        .at("/event/state")
+                        .asText())
+                .isEqualTo("cancelled");
+    }
+
+    private ConsoleTab signInToConsole(String user) {
+        ConsoleTab tab = browser.openTab(consoleUrl, issuer);
+        tab.clickButton("Use single sign-on");
+        fillProviderForms(tab, user);
+        return tab;
+    }
+
+    private String signInToCli(String user) {
+        var output = new StringWriter();
+        var writer = new PrintWriter(output);
+        CompletableFuture<Integer> exitStatus = CompletableFuture.supplyAsync(
+                () -> Main.createCommandLine()
+                        .setOut(writer)
+                        .setErr(writer)
+                        .execute("login", "--port=" + loginPort, "--data-dir=" + directory.resolve("cluster")),
+                Thread::startVirtualThread);
+        await().atMost(InProcessCluster.TIMEOUT)
+                .untilAsserted(() ->
+                        assertThat(output.toString()).contains("code_challenge").endsWith("\n"));
+        try (ConsoleTab tab = browser.openTab(output.toString().lines().toList().getLast(), issuer, getLoginUrl())) {
+            fillProviderForms(tab, user);
+            tab.awaitText("body", "return to the terminal");
+        }
+        assertThat(exitStatus.join()).as("%s", output).isZero();
+        return output.toString();
+    }
+
+    private static void fillProviderForms(ConsoleTab tab, String user) {
+        tab.page.fill("[name=login]", user);
+        tab.page.fill("[name=password]", "any");
+        tab.clickButton("Sign-in");
+        tab.clickButton("Continue");
+    }
+
+    private Process startProvider(ClusterSecrets secrets) throws IOException {
+        Files.copy(secrets.getNodeCertificateFile("center-1"), directory.resolve("certificate.pem"));
+        Files.copy(secrets.getNodeKeyFile("center-1"), directory.resolve("key.pem"));
+        return new ProcessBuilder(
+                        "node",
+                        "src/test/javascript/identity-provider.js",
+                        directory.toString(),
+                        consoleUrl,
+                        getLoginUrl())
+                .redirectErrorStream(true)
+                .start();
+    }
+
+    private String getLoginUrl() {
+        return "http://127.0.0.1:" + loginPort + "/";
+    }
+
+    private void setGroups(Map<String, List<String>> groupsByUser) throws IOException {
+        SecretGenerator.writeSecret(directory.resolve("groups.json"), Mappers.JSON.writeValueAsString(groupsByUser));
+    }
+}
