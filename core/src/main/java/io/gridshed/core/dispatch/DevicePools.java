@@ -131,7 +131,7 @@ record DevicePools(
                         ? 0
                         : (int) Math.round(
                                 counts[i] / units.computeMeanSize(RoaringBitmap.and(getMembers.apply(i), pool))));
-        return units.expandToUnits(KeyedOrder.fromOrderKey(index.getDesign().getOrderKey(), units::getRankKey)
+        return units.expandToUnits(KeyedOrder.fromOrderKey(index.getDesign().getOrderKey(), strata.getRankKeys(units))
                 .takeFirstOfEach(
                         i -> RoaringBitmap.and(getMembers.apply(i), representatives), unitCounts, takesWholeHomes));
     }

@@ -38,7 +38,7 @@ final class HoldoutDraw {
         for (int i = 0; i < strata.getStratumCount(); i++) {
             typeCounts.add(strata.getDeviceType(i), strata.getMembers(i).getCardinality());
         }
-        var order = new KeyedOrder(key, units::getRankKey);
+        var order = new KeyedOrder(key, strata.getRankKeys(units));
         var minimumDevices = new ArrayList<RoaringBitmap>();
         var emergencyDevices = new ArrayList<RoaringBitmap>();
         for (int block = 0; block < strata.getBlockCount(); block++) {

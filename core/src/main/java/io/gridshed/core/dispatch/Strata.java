@@ -2,11 +2,13 @@ package io.gridshed.core.dispatch;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.gridshed.core.device.RandomizationUnits;
 import io.gridshed.core.device.SharedHomes;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.selection.Holdout;
+import io.gridshed.core.selection.RankKeys;
 import io.gridshed.core.selection.StratumCodes;
 import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.core.selection.Telemetry;
@@ -25,6 +27,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -44,6 +47,8 @@ public final class Strata {
     private final IntList blockIndexes = new IntArrayList();
     private final Map<LevelRange, Integer> homeBlockIndexes = new LinkedHashMap<>();
     private final LongList surveyMillis = new LongArrayList();
+
+    private volatile @Nullable IntUnaryOperator rankKeys;
 
     private Strata(EventDesign design, UnaryOperator<RoaringBitmap> filterDevices) {
         this.design = design;
@@ -98,6 +103,20 @@ public final class Strata {
         return IntStream.range(0, members.size())
                 .filter(i -> members.get(i).contains(deviceIndex))
                 .findFirst();
+    }
+
+    /** Returns the members' rank keys. The first call, which a survey makes, copies them if they are many, to speed up the rounds. */
+    IntUnaryOperator getRankKeys(RandomizationUnits units) {
+        IntUnaryOperator keys = rankKeys;
+        if (keys == null) {
+            keys = candidates.cardinalityExceeds(MIN_CODED_COUNT)
+                    ? RankKeys.copyKeys(
+                            Bitmaps.filterBitmap(candidates, index -> units.getRankKey(index) != index),
+                            units::getRankKey)
+                    : units::getRankKey;
+            rankKeys = keys;
+        }
+        return keys;
     }
 
     int getBlockCount() {
