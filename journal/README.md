@@ -153,6 +153,8 @@ Each entry records a design decision or a run: the problem, the options with the
 - [A deterministic simulation of the whole system](deterministic-simulation.md)
 - [Simulating every operator operation](simulated-operations.md)
 - [Faults that the deterministic simulation found](simulation-findings.md)
+- [Secrets per site, and single sign-on](site-secrets.md)
+- [A second approver](second-approver.md)
 - [Spin models small enough for every test run](model-checking.md)
 
 ## Bugs

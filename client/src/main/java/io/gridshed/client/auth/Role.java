@@ -12,7 +12,7 @@ public enum Role {
     OPENADR(Permission.READ_OPENADR, Permission.WRITE_OPENADR),
     TELEMETRY(Permission.READ_TELEMETRY),
     FORECASTER(Permission.PREVIEW_EVENTS, Permission.WRITE_WEATHER),
-    CUSTOMER_APP(Permission.SERVE_CUSTOMERS, Permission.READ_EARNINGS),
+    CUSTOMER_APP(Permission.SERVE_CUSTOMERS, Permission.READ_CHANGES, Permission.READ_EARNINGS),
     VIEWER(
             Permission.READ_TELEMETRY,
             Permission.READ_MONITORING,
