@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Pays a simulated fleet for its events, through leader failures and the loss of the center, and compares every amount.
 
-Usage: DEVICE_COUNT=150000 EVENT_COUNT=15 payment_ledger.py LAUNCHER
+Usage: DEVICE_COUNT=110000 EVENT_COUNT=15 payment_ledger.py LAUNCHER
 """
 import csv
 import io
@@ -83,6 +83,7 @@ class PaymentTest:
         require_condition(wait_until(lambda: "Ready" in log_path.read_text(), TIMEOUT_S), "The fleet did not connect")
         devices = read_csv(cluster, "/v1/device-exports")
         self.home_ids = sorted({device["home_id"] for device in devices})
+        cluster.run_cli("program", "set", "storage")
         lines = ["device_id,region,device_type,rated_kw,program"]
         for device in devices:
             self.programs[device["device_id"]] = "storage" if device["device_type"] == "battery" else "default"
@@ -232,6 +233,7 @@ class PaymentTest:
         restart_center_leader(cluster)
         require_condition(self.get_run(run_number)["state"] == "running", "The run finished before the failover")
         self.approve_and_check_run("interrupted run", run_number)
+        wait_until(lambda: all(map(cluster.is_node_ready, cluster.node_ids["center"])), TIMEOUT_S)
         status = cluster.send_request("POST", f"/v1/payment-runs/{superseded_number}/approval")["http_status"]
         report_check(cluster, "a superseded run is refused", 1, [] if status == 409 else [f"http_status={status}"])
 

@@ -5,6 +5,7 @@ import io.gridshed.archive.ObjectStore;
 import io.gridshed.center.feed.FeedService;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
+import io.gridshed.center.markets.MarketService;
 import io.gridshed.center.openadr.OpenAdr;
 import io.gridshed.center.payments.PaymentRoutes;
 import io.gridshed.center.payments.PaymentService;
@@ -109,6 +110,7 @@ public final class CenterNode {
                 PaymentWorker.POLL_INTERVAL,
                 new PaymentWorker(replica, new PublishedResults(context, results))::processRuns);
         routes.addAll(PaymentRoutes.createRoutes(new PaymentService(replica)));
+        routes.addAll(new MarketService(context, replica, results).createRoutes());
         var feed = new FeedService(replica, context.runtime().getRandom());
         feed.startTasks(backgroundTasks, resultChains);
         routes.addAll(feed.createRoutes());

@@ -28,12 +28,14 @@ import io.gridshed.cli.log.LogCommand;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.payments.PaymentCommand;
+import io.gridshed.cli.payments.ResourceCommand;
 import io.gridshed.cli.process.CreateAotCacheCommand;
 import io.gridshed.cli.readings.MeterCommand;
 import io.gridshed.cli.readings.ReadingsCommand;
 import io.gridshed.cli.region.RegionCommand;
 import io.gridshed.cli.region.TelemetryCommand;
 import io.gridshed.cli.results.ResultsCommand;
+import io.gridshed.cli.results.SettlementCommand;
 import io.gridshed.cli.scenario.DemoCommand;
 import io.gridshed.cli.scenario.ScenarioCommand;
 import io.gridshed.cli.simulate.SimulateCapacityCommand;
@@ -86,6 +88,8 @@ public final class Main {
             ExemptionCommand.class,
             ProgramCommand.class,
             PaymentCommand.class,
+            ResourceCommand.class,
+            SettlementCommand.class,
             WebhookCommand.class,
             FeederCommand.class,
             MappingCommand.class,

@@ -23,6 +23,7 @@ import io.gridshed.core.format.EnumNames;
 import io.gridshed.core.payments.proto.PaymentRequest;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.RunPeriod;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.replication.ArchiveScope;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,7 +64,7 @@ public final class PaymentService {
                 .ifPresent(rate::setSeasonCents);
         Optional.ofNullable(request.season()).ifPresent(rate::setSeason);
         Optional.ofNullable(request.source())
-                .ifPresent(source -> rate.setIsPremisesSource(source == ProgramRate.Source.PREMISES));
+                .ifPresent(source -> rate.setIsPremisesSource(source == MeterSource.PREMISES));
         return runner.acknowledgeWhenArchived(commitRequest(
                 caller, "put_rate", request, PaymentRequest.newBuilder().setPutRate(rate)));
     }

@@ -17,6 +17,7 @@ import io.gridshed.core.payments.proto.ProgramPool;
 import io.gridshed.core.payments.proto.Rate;
 import io.gridshed.core.payments.proto.ResultReference;
 import io.gridshed.core.payments.proto.RunRecord;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.server.registry.RegionViews;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -37,7 +38,7 @@ final class PaymentViews {
                 BigDecimal.valueOf(rate.getEventCents(), ProgramRate.CENT_SCALE),
                 BigDecimal.valueOf(rate.getSeasonCents(), ProgramRate.CENT_SCALE),
                 Strings.emptyToNull(rate.getSeason()),
-                rate.getIsPremisesSource() ? ProgramRate.Source.PREMISES : ProgramRate.Source.DEVICES);
+                rate.getIsPremisesSource() ? MeterSource.PREMISES : MeterSource.DEVICES);
     }
 
     static PaymentRun describeRun(RunRecord run) {

@@ -1,6 +1,5 @@
 package io.gridshed.center.payments;
 
-import com.google.common.collect.Iterables;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.client.payments.ProgramRate;
 import io.gridshed.core.center.CenterState;
@@ -38,7 +37,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the items that a run still lacks: one per event whose amounts have changed, and then one per such season. */
 final class RunAttempt {
@@ -107,26 +105,14 @@ final class RunAttempt {
 
     private void bookEvent(PastEvent event) {
         List<ResultVersion> deviceVersions = results.listDeviceVersions(event.eventId);
-        if (deviceVersions.isEmpty()) {
+        List<ResultVersion> premisesVersions = results.listPremisesVersions(event.eventId);
+        if (deviceVersions.isEmpty() && premisesVersions.isEmpty()) {
             if (!event.wasCancelledBeforeStart) {
                 addOmission("event_id=" + event.eventId + " has no result yet");
             }
             return;
         }
-        EventBasis.Builder basis = EventBasis.newBuilder()
-                .setStartMillis(event.startMillis)
-                .setDeviceResult(referenceResult(deviceVersions.getLast()))
-                .addAllRates(listRatesInForce(event, deviceVersions.getLast()));
-        ResultVersion premisesVersion = null;
-        if (basis.getRatesList().stream().anyMatch(Rate::getIsPremisesSource)) {
-            premisesVersion = Iterables.getLast(results.listPremisesVersions(event.eventId), null);
-            if (premisesVersion == null) {
-                addOmission("event_id=" + event.eventId
-                        + " has no result with source=premises yet, so those programs pay no energy");
-            } else {
-                basis.setPremisesResult(referenceResult(premisesVersion));
-            }
-        }
+        EventBasis basis = createBasis(event, deviceVersions, premisesVersions);
         LedgerItem.Builder item =
                 LedgerItem.newBuilder().setEventId(event.eventId).setBasis(basis);
         BookedEntitlements booked = readBooked(item.build());
@@ -142,7 +128,7 @@ final class RunAttempt {
         } else {
             try {
                 var computed =
-                        new EventEntitlements(readMeasurements(basis.getRatesList(), deviceVersions, premisesVersion));
+                        new EventEntitlements(readMeasurements(basis.getRatesList(), deviceVersions, premisesVersions));
                 item.addAllPools(computed.getPools());
                 owed = computed;
             } catch (StatusRuntimeException e) {
@@ -156,6 +142,34 @@ final class RunAttempt {
                 booked,
                 owed.assignAccounts(homeId ->
                         meters.findAccountId(homeId, event.startMillis).orElse("")));
+    }
+
+    private EventBasis createBasis(
+            PastEvent event, List<ResultVersion> deviceVersions, List<ResultVersion> premisesVersions) {
+        EventBasis.Builder basis = EventBasis.newBuilder()
+                .setStartMillis(event.startMillis)
+                .addAllRates(listRatesInForce(
+                        event, (deviceVersions.isEmpty() ? premisesVersions : deviceVersions).getLast()));
+        if (!deviceVersions.isEmpty()) {
+            basis.setDeviceResult(referenceResult(deviceVersions.getLast()));
+        }
+        if (!premisesVersions.isEmpty()) {
+            basis.setPremisesResult(referenceResult(premisesVersions.getLast()));
+        }
+        boolean isSettledOnPremises =
+                basis.getPremisesResult().getVersion() > basis.getDeviceResult().getVersion();
+        for (Rate rate : basis.getRatesList()) {
+            ResultReference result = rate.getIsPremisesSource() ? basis.getPremisesResult() : basis.getDeviceResult();
+            if (result.getVersion() == 0) {
+                addOmission(
+                        "event_id=%s has no result yet from the source of program=%s, which pays no energy meanwhile"
+                                .formatted(event.eventId, rate.getProgram()));
+            } else if (rate.getIsPremisesSource() != isSettledOnPremises) {
+                addOmission("event_id=%s is now settled on another source, so program=%s stays at version=%d"
+                        .formatted(event.eventId, rate.getProgram(), result.getVersion()));
+            }
+        }
+        return basis.build();
     }
 
     /** A season's credits follow from the events' lines, so they change only with an event that has, or had, a rate of that season. */
@@ -212,18 +226,24 @@ final class RunAttempt {
     }
 
     private HomeMeasurements readMeasurements(
-            List<Rate> eventRates, List<ResultVersion> deviceVersions, @Nullable ResultVersion premisesVersion) {
+            List<Rate> eventRates, List<ResultVersion> deviceVersions, List<ResultVersion> premisesVersions) {
         var measurements = new HomeMeasurements(eventRates);
-        if (deviceVersions.getLast().event().manifest().totals().treatedCount() == 0) {
+        // Device rows name all programs of a home, and a premises row only one.
+        List<ResultVersion> versions = deviceVersions.isEmpty() ? premisesVersions : deviceVersions;
+        if (versions.getLast().event().manifest().totals().treatedCount() == 0) {
             return measurements;
         }
-        for (PublishedManifest<RegionalManifest> regional :
-                deviceVersions.getLast().regions()) {
-            Stream.concat(streamRows(regional), streamEarlierControls(regional, deviceVersions))
-                    .forEach(row -> measurements.addDeviceRow(row, getProgram(row.participant())));
+        for (PublishedManifest<RegionalManifest> regional : versions.getLast().regions()) {
+            Stream.concat(streamRows(regional), streamEarlierControls(regional, versions))
+                    .forEach(row -> measurements.addParticipant(
+                            row.participant(),
+                            getProgram(row.participant()),
+                            deviceVersions.isEmpty() ? 0 : row.shedWh()));
         }
-        if (premisesVersion != null) {
-            premisesVersion.regions().stream().flatMap(this::streamRows).forEach(measurements::addPremisesRow);
+        if (!premisesVersions.isEmpty()) {
+            premisesVersions.getLast().regions().stream()
+                    .flatMap(this::streamRows)
+                    .forEach(measurements::addPremisesRow);
         }
         return measurements;
     }

@@ -12,6 +12,7 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.PaymentLedger;
 import io.gridshed.core.payments.proto.Omissions;
 import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -119,13 +120,7 @@ class PaymentRunTest {
         center.payments.putRate(
                 LedgerFixture.createCaller(),
                 new ProgramRate(
-                        "cooling",
-                        LedgerFixture.FIRST_DAY,
-                        BigDecimal.ONE,
-                        null,
-                        null,
-                        null,
-                        ProgramRate.Source.PREMISES));
+                        "cooling", LedgerFixture.FIRST_DAY, BigDecimal.ONE, null, null, null, MeterSource.PREMISES));
         center.enrollDevice("a1", "battery");
         center.enrollDevice("a2", "cooling");
         center.enrollDevice("b1", "unpaid");
@@ -135,6 +130,19 @@ class PaymentRunTest {
         center.publishPremisesResult("E1", "a1 a 6200", "b1 b 800");
 
         assertThat(payRun()).containsExactly(",a,cooling,120");
+    }
+
+    @Test
+    void paysAnEventThatHasOnlyAPremisesResultFromTheProgramsSource() throws IOException {
+        center.setRate("default", 0, "1", "1", "0");
+        center.createEvent("E1", 1);
+        center.publishPremisesResult("E1", "a1 a 500", "b1 b control");
+        assertThat(payRun()).containsExactlyInAnyOrder(",a,default,100", ",b,default,100");
+        center.payments.putRate(
+                LedgerFixture.createCaller(),
+                new ProgramRate("default", LedgerFixture.FIRST_DAY, null, null, null, null, MeterSource.PREMISES));
+
+        assertThat(payRun()).containsExactly(",a,default,50");
     }
 
     @Test

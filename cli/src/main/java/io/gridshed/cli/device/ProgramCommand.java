@@ -72,14 +72,12 @@ public final class ProgramCommand {
                     getTimes().parseTime("--season-start", seasonStart));
             ProgramRate rate = rateOptions.createRate(name, getTimes()).orElse(null);
             if (rate != null) {
-                boolean hasOnlyRate = !shouldClear && limits.equals(new ProgramLimits(null, null, null, null));
-                String rateKey = hasOnlyRate
-                        ? idempotencyKey
-                        : UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString();
+                String rateKey =
+                        UUID.nameUUIDFromBytes(idempotencyKey.getBytes(UTF_8)).toString();
                 OperationResponse response = client.sendChange(
                         rateKey,
                         ApiRequest.createRequest("POST", ProgramRate.PATH).withJson(rate));
-                if (hasOnlyRate || response.outcome() != Outcome.ACKNOWLEDGED) {
+                if (response.outcome() != Outcome.ACKNOWLEDGED) {
                     return response;
                 }
             }

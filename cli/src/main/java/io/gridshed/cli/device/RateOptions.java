@@ -2,6 +2,7 @@ package io.gridshed.cli.device;
 
 import io.gridshed.cli.operator.LocalTimes;
 import io.gridshed.client.payments.ProgramRate;
+import io.gridshed.core.verification.MeterSource;
 import java.math.BigDecimal;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,7 +37,7 @@ final class RateOptions {
             names = "--source",
             paramLabel = "devices|premises",
             description = "The meters that energy is paid from (initially devices).")
-    private ProgramRate.@Nullable Source source;
+    private @Nullable MeterSource source;
 
     @Option(
             names = "--rates-from",
@@ -51,7 +52,7 @@ final class RateOptions {
                 ? Optional.empty()
                 : Optional.of(new ProgramRate(
                         program,
-                        times.parseTime("--rates-from", from),
+                        times.parseDateOrTime("--rates-from", from),
                         usdPerKwh,
                         usdPerEvent,
                         usdPerSeason,

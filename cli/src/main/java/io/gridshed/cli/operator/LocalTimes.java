@@ -59,6 +59,11 @@ public final class LocalTimes {
         return parseTime(option, text, null);
     }
 
+    /** Also accepts a date, which means its local midnight. */
+    public @Nullable Instant parseDateOrTime(String option, @Nullable String text) {
+        return parseTime(option, text != null && text.matches("\\d{4}-\\d{2}-\\d{2}") ? text + " 00:00" : text);
+    }
+
     /** @param reference gives its local date to a time without one; null for the node's present time */
     public @Nullable Instant parseTime(String option, @Nullable String text, @Nullable Instant reference) {
         if (text == null) {

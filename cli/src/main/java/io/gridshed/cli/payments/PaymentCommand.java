@@ -126,7 +126,7 @@ public final class PaymentCommand {
         @Override
         PaymentRun fetchRun(OperatorClient client) {
             var request = new PaymentRunRequest(
-                    getTimes().parseTime("--to", to), getTimes().parseTime("--recheck-from", recheckFrom));
+                    getTimes().parseDateOrTime("--to", to), getTimes().parseDateOrTime("--recheck-from", recheckFrom));
             PaymentRun run = client.sendRequest(
                     ApiRequest.createRequest("POST", PaymentRun.LIST_PATH)
                             .withJson(request)

@@ -100,8 +100,7 @@ final class StatementCommand extends OperatorCommand {
 
     /** A date without a time is its local midnight. */
     private Instant parseLimit(String option, String text) {
-        return Objects.requireNonNull(
-                getTimes().parseTime(option, text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00" : text));
+        return Objects.requireNonNull(getTimes().parseDateOrTime(option, text));
     }
 
     private String formatTime(Instant time) {

@@ -2,6 +2,7 @@ package io.gridshed.client.payments;
 
 import com.google.common.base.Strings;
 import io.gridshed.client.operator.Checks;
+import io.gridshed.core.verification.MeterSource;
 import java.math.BigDecimal;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public record ProgramRate(
         @Nullable BigDecimal usdPerEvent,
         @Nullable BigDecimal usdPerSeason,
         @Nullable String season,
-        @Nullable Source source) {
+        @Nullable MeterSource source) {
     public static final String PATH = "/v1/rates";
 
     /** Its rates pay the devices that are enrolled without a program. */
@@ -28,12 +29,6 @@ public record ProgramRate(
 
     public static final int MICRO_USD_SCALE = 6;
     public static final int CENT_SCALE = 2;
-
-    /** The meters whose result a program pays from. */
-    public enum Source {
-        DEVICES,
-        PREMISES
-    }
 
     public ProgramRate {
         Checks.checkInput(program != null, "program is required");

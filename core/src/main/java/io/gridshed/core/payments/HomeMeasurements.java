@@ -37,9 +37,8 @@ public final class HomeMeasurements {
         return homeId.isEmpty() ? "device:" + deviceId : homeId;
     }
 
-    /** Ignores the row if {@code program} has no rate. */
-    public void addDeviceRow(ResultRow row, String program) {
-        Participant device = row.participant();
+    /** Ignores the device if {@code program} has no rate. */
+    public void addParticipant(Participant device, String program, long deviceShedWh) {
         if (ratesByProgram.containsKey(program)) {
             addRow(LedgerLine.newBuilder()
                     .setHomeId(resolveHomeId(device.homeId(), device.deviceId()))
@@ -48,7 +47,7 @@ public final class HomeMeasurements {
                             device.treated()
                                     ? Participation.PARTICIPATION_TREATED
                                     : Participation.PARTICIPATION_CONTROL)
-                    .setMeasuredWh(row.shedWh()));
+                    .setMeasuredWh(deviceShedWh));
         }
     }
 

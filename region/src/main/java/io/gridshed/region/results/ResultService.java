@@ -16,6 +16,7 @@ import io.gridshed.server.results.proto.ManifestList;
 import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
+import io.gridshed.server.results.proto.SummedLoadRequest;
 import io.gridshed.server.results.proto.VersionChanges;
 import io.gridshed.server.results.proto.VersionChangesRequest;
 import io.gridshed.server.results.proto.VersionRequest;
@@ -57,6 +58,11 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
                 response,
                 () -> compressResponse(
                         publisher.computeView(request.getEventId(), SettlementMethod.parseName(request.getMethod()))));
+    }
+
+    @Override
+    public void computeSummedLoad(SummedLoadRequest request, StreamObserver<CompressedJson> response) {
+        answerCall(response, () -> compressResponse(publisher.computeSummedLoad(request)));
     }
 
     @Override

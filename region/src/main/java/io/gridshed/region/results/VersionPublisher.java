@@ -5,6 +5,8 @@ import static io.gridshed.core.format.StoredMessages.parseMessage;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.gridshed.client.config.RegionConfig;
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.premises.PremisesSource;
 import io.gridshed.core.readings.ReadingSource;
 import io.gridshed.core.results.Coverage;
@@ -17,6 +19,7 @@ import io.gridshed.core.results.ResultSettings;
 import io.gridshed.core.results.ResultStage;
 import io.gridshed.core.results.ResultSummary;
 import io.gridshed.core.results.ResultTotals;
+import io.gridshed.core.results.SummedLoad;
 import io.gridshed.core.results.proto.BeginAttempt;
 import io.gridshed.core.results.proto.PublishVersion;
 import io.gridshed.core.results.proto.RegionResultEntry;
@@ -32,6 +35,7 @@ import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.NodeRuntime;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.MethodUse;
+import io.gridshed.server.results.proto.SummedLoadRequest;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.grpc.Status;
 import java.security.PrivateKey;
@@ -44,6 +48,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,23 +125,56 @@ final class VersionPublisher implements AutoCloseable {
     RegionalView computeView(String eventId, SettlementMethod method) {
         return runExclusively(eventId, () -> {
             VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
-            PublishedVersion previous = Iterables.getLast(store.getVersions(eventId), null);
-            long readingsIndex = log.readBarrier().join();
-            StoredReadings readings = new StoredReadings(source, premises, readingsIndex, createParameters(cut, method))
-                    .limitToRetained(
-                            previous == null ? null : previous.getManifest().parameters());
+            StoredReadings readings = openViewReadings(cut, method);
             ResultSummary summary = calculator
                     .computeVersion(cut, readings, findNewestVersion(eventId, method.source()), _ -> {})
                     .summary();
             checkPremisesReadings(readings, summary.computeTotals());
             return new RegionalView(
                     region.name(),
-                    new RegionalManifest.Cut(cut.controlIndex(), readingsIndex),
+                    new RegionalManifest.Cut(cut.controlIndex(), readings.readingsIndex()),
                     readings.parameters(),
                     summary.computeTotals(),
                     Objects.requireNonNull(summary.summarizeIntervals()),
                     cut.findLostPeriod());
         });
+    }
+
+    /** Sums the named devices that the region owned at the event's start. */
+    SummedLoad computeSummedLoad(SummedLoadRequest request) {
+        return runExclusively(request.getEventId(), () -> {
+            StoredReadings readings = openViewReadings(
+                    calculator.captureCut(request.getEventId(), this::hasLostVersions),
+                    SettlementMethod.parseName(request.getMethod()));
+            DeviceRegistry registry = control.getState().getRegistry();
+            var devices = new RoaringBitmap();
+            request.getDeviceIdsList().stream()
+                    .mapToInt(registry::findDeviceIndex)
+                    .filter(index -> index != DeviceIdTable.NOT_FOUND
+                            && registry.isOwnedAt(
+                                    index, readings.parameters().windowStart().toEpochMilli()))
+                    .forEach(devices::add);
+            ReadingSource meters = readings.parameters().resolveSource() == MeterSource.DEVICES
+                    ? source
+                    : premises.createHomeSource(
+                            readings.parameters().intervalSeconds(),
+                            index -> devices.contains(index) ? registry.getHomeId(index) : "");
+            return SummedLoad.computeLoad(
+                    readings.parameters(),
+                    devices,
+                    (first, end, range) ->
+                            readings.loadReadings(meters, first, end, devices.selectRange(first, end), range),
+                    request.getFloorsExports());
+        });
+    }
+
+    private StoredReadings openViewReadings(VersionCalculator.ControlCut cut, SettlementMethod method) {
+        PublishedVersion previous =
+                Iterables.getLast(store.getVersions(cut.event().getEventId()), null);
+        long readingsIndex = log.readBarrier().join();
+        return new StoredReadings(source, premises, readingsIndex, createParameters(cut, method))
+                .limitToRetained(
+                        previous == null ? null : previous.getManifest().parameters());
     }
 
     /** Runs {@code computation} after the waiting ones, on current state, if the event's inputs are intact. */

@@ -7,6 +7,7 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.RegionalView;
 import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.results.SummedLoad;
 import io.gridshed.core.results.proto.SignedDocument;
 import io.gridshed.core.verification.ResultRow;
 import io.gridshed.server.node.Futures;
@@ -18,6 +19,7 @@ import io.gridshed.server.results.proto.ProofRequest;
 import io.gridshed.server.results.proto.ReadPageRequest;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc;
 import io.gridshed.server.results.proto.RegionResultsServiceGrpc.RegionResultsServiceBlockingStub;
+import io.gridshed.server.results.proto.SummedLoadRequest;
 import io.gridshed.server.results.proto.VersionChanges;
 import io.gridshed.server.results.proto.VersionChangesRequest;
 import io.gridshed.server.results.proto.VersionRequest;
@@ -78,6 +80,14 @@ public final class RegionResultsClient {
                 .build();
         return ResultEncoding.decompressJson(
                 awaitComputation(eventId, stub -> stub.computeView(request)).getContent(), RegionalView.class);
+    }
+
+    /** Fails and waits as {@link #requestVersion} does. */
+    public SummedLoad computeSummedLoad(SummedLoadRequest request) {
+        return ResultEncoding.decompressJson(
+                awaitComputation(request.getEventId(), stub -> stub.computeSummedLoad(request))
+                        .getContent(),
+                SummedLoad.class);
     }
 
     public List<PublishedManifest<RegionalManifest>> listVersions(String eventId) {

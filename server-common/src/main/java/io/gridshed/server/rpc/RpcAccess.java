@@ -33,6 +33,7 @@ final class RpcAccess {
                     .put("RegionControlService/ForecastCapacity", Caller.CENTER)
                     .put("RegionReadingsService/CheckReadings", Caller.CENTER)
                     .put("RegionReadingsService/StoreReadings", Caller.CENTER)
+                    .put("RegionResultsService/ComputeSummedLoad", Caller.CENTER)
                     .putAll("RegionResultsService/ComputeView", Caller.CENTER, Caller.SAME_SITE)
                     .putAll("RegionResultsService/GetProof", Caller.CENTER, Caller.SAME_SITE)
                     .put("RegionResultsService/ListNewVersions", Caller.CENTER)

@@ -1,0 +1,92 @@
+package io.gridshed.center.markets;
+
+import static java.util.Objects.requireNonNull;
+
+import io.gridshed.client.markets.MarketResource;
+import io.gridshed.client.markets.MarketSettlement;
+import io.gridshed.core.results.SummedLoad;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Applies a market's rules and a resource's terms to the regions' summed loads. */
+final class HourlyPerformance {
+    private static final int HOUR_SECONDS = 3600;
+    private static final int FACTOR_SCALE = 3;
+
+    /** One of the market's intervals, or one reading interval if that is longer. */
+    private static final class MarketInterval {
+        private final Set<Long> readingStartSeconds = new HashSet<>();
+        private long seconds;
+        private long baselineWh;
+        private long loadWh;
+    }
+
+    private HourlyPerformance() {}
+
+    static List<MarketSettlement.Hour> computeHours(MarketResource resource, Collection<SummedLoad> loads) {
+        int marketSeconds = requireNonNull(resource.market()).getIntervalSeconds();
+        Map<Long, Map<Long, MarketInterval>> intervalsByHour = new TreeMap<>();
+        for (SummedLoad load : loads) {
+            for (int offset = 0; offset < load.parameters().countWindowIntervals(); offset++) {
+                long startSeconds =
+                        load.parameters().computeIntervalStart(offset).getEpochSecond();
+                MarketInterval interval = intervalsByHour
+                        .computeIfAbsent(startSeconds / HOUR_SECONDS, _ -> new TreeMap<>())
+                        .computeIfAbsent(startSeconds / marketSeconds, _ -> new MarketInterval());
+                interval.seconds += interval.readingStartSeconds.add(startSeconds)
+                        ? load.parameters().intervalSeconds()
+                        : 0;
+                interval.baselineWh += load.intervals().baselineWh().get(offset);
+                interval.loadWh += load.intervals().loadWh().get(offset);
+            }
+        }
+        return intervalsByHour.entrySet().stream()
+                .map(hour -> sumHour(
+                        resource,
+                        Instant.ofEpochSecond(hour.getKey() * HOUR_SECONDS),
+                        hour.getValue().values()))
+                .toList();
+    }
+
+    private static MarketSettlement.Hour sumHour(
+            MarketResource resource, Instant start, Collection<MarketInterval> intervals) {
+        BigDecimal lossFactor = requireNonNull(resource.lossFactor());
+        double committedWhPerSecond = requireNonNull(resource.commitmentMw()).doubleValue() * 1e6 / HOUR_SECONDS;
+        var hour = new MarketInterval();
+        long reductionWh = 0;
+        double deliveredWh = 0;
+        for (MarketInterval interval : intervals) {
+            long differenceWh = interval.baselineWh - interval.loadWh;
+            reductionWh +=
+                    requireNonNull(resource.market()).floorsIntervals() ? Math.max(0, differenceWh) : differenceWh;
+            deliveredWh += Math.clamp(
+                    (double) differenceWh * lossFactor.doubleValue(),
+                    0,
+                    committedWhPerSecond * (double) interval.seconds);
+            hour.seconds += interval.seconds;
+            hour.baselineWh += interval.baselineWh;
+            hour.loadWh += interval.loadWh;
+        }
+        double committedWh = committedWhPerSecond * (double) hour.seconds;
+        return new MarketSettlement.Hour(
+                start,
+                hour.seconds,
+                hour.baselineWh,
+                hour.loadWh,
+                BigDecimal.valueOf(reductionWh)
+                        .multiply(lossFactor)
+                        .setScale(0, RoundingMode.HALF_UP)
+                        .longValueExact(),
+                Math.round(committedWh),
+                committedWh == 0
+                        ? null
+                        : BigDecimal.valueOf(deliveredWh / committedWh).setScale(FACTOR_SCALE, RoundingMode.HALF_UP));
+    }
+}

@@ -1,0 +1,270 @@
+package io.gridshed.center.markets;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.gridshed.center.log.CenterReplica;
+import io.gridshed.center.results.CenterResults;
+import io.gridshed.center.service.Caller;
+import io.gridshed.center.service.RequestRunner;
+import io.gridshed.client.auth.Permission;
+import io.gridshed.client.config.ClusterConfig;
+import io.gridshed.client.csv.CsvWriter;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.format.Mappers;
+import io.gridshed.client.http.MediaTypes;
+import io.gridshed.client.http.ProblemType;
+import io.gridshed.client.markets.Market;
+import io.gridshed.client.markets.MarketResource;
+import io.gridshed.client.markets.MarketSettlement;
+import io.gridshed.client.markets.ResourceRequest;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.operator.OperationResponse;
+import io.gridshed.client.operator.Outcome;
+import io.gridshed.core.center.CenterState;
+import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.ResourceTable;
+import io.gridshed.core.center.proto.EventRecord;
+import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.markets.proto.ResourceChange;
+import io.gridshed.core.markets.proto.ResourceTerms;
+import io.gridshed.core.results.EventManifest;
+import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.results.SignedManifest;
+import io.gridshed.core.results.SummedLoad;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.MeterSource;
+import io.gridshed.core.verification.SettlementMethod;
+import io.gridshed.server.http.Route;
+import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.results.RegionResultsClient;
+import io.gridshed.server.results.proto.SummedLoadRequest;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Changes resources, and computes and signs their performance. Thread-safe. */
+public final class MarketService {
+    private final NodeContext context;
+    private final CenterReplica replica;
+    private final CenterResults results;
+    private final RequestRunner runner;
+
+    public MarketService(NodeContext context, CenterReplica replica, CenterResults results) {
+        this.context = context;
+        this.replica = replica;
+        this.results = results;
+        runner = new RequestRunner(replica);
+    }
+
+    public List<Route> createRoutes() {
+        return List.of(
+                Route.defineRoute(
+                                "POST",
+                                MarketResource.PATH,
+                                Permission.ADMINISTER,
+                                "Set a market resource and its members from a date on")
+                        .acceptJson(ResourceRequest.class)
+                        .respondWithJson(
+                                OperationResponse.class,
+                                request -> changeResource(
+                                        Caller.fromRequest(request), request.readJson(ResourceRequest.class))),
+                Route.defineRoute(
+                                "GET",
+                                MarketResource.PATH,
+                                Permission.READ_EVENTS,
+                                "List the dated terms of all market resources")
+                        .respondWithPage(
+                                MarketResource.class,
+                                request -> request.getPageRequest()
+                                        .readList(getResources().listTerms(), MarketService::describeTerms)),
+                Route.defineRoute(
+                                "GET",
+                                MarketResource.MEMBERS_PATH,
+                                Permission.READ_DEVICES,
+                                "Export the homes of a market resource")
+                        .respondWithStream(
+                                MediaTypes.CSV,
+                                (request, output) -> exportMembers(request.getPathParameter("name"), output)),
+                Route.defineRoute(
+                                "GET",
+                                MarketSettlement.PATH,
+                                Permission.READ_READINGS,
+                                "Compute and sign the performance of a market's resources")
+                        .respondWithJson(
+                                SignedManifest.class,
+                                request -> signSettlement(
+                                        request.getPathParameter("event_id"),
+                                        parseMarket(request.getPathParameter("market")))));
+    }
+
+    private OperationResponse changeResource(Caller caller, ResourceRequest request) {
+        List<String> unknownHomeIds = replica.readCurrentState(CenterState::getDirectory)
+                .matchLabels(DeviceField.HOME, requireNonNull(request.addHomeIds()))
+                .unknownLabels();
+        Checks.checkInput(
+                unknownHomeIds.isEmpty(), "No enrolled device has home_id=" + Iterables.getFirst(unknownHomeIds, ""));
+        if (Boolean.TRUE.equals(request.dryRun())) {
+            return new OperationResponse(
+                    Outcome.ACKNOWLEDGED,
+                    caller.requestId(),
+                    "A dry run changes nothing.",
+                    null,
+                    null,
+                    List.of(),
+                    List.of(),
+                    List.of());
+        }
+        MarketResource resource = request.resource();
+        ResourceTerms.Builder terms = ResourceTerms.newBuilder()
+                .setResource(resource.name())
+                .setStartMillis(
+                        resource.from() == null
+                                ? replica.getEpochMillis()
+                                : resource.from().toEpochMilli());
+        Optional.ofNullable(resource.market())
+                .ifPresent(market -> terms.setMarket(market.toString())
+                        .setMethod(requireNonNullElse(
+                                        resource.method(), market.getMethods().getFirst())
+                                .toString()));
+        Optional.ofNullable(resource.zone()).ifPresent(terms::setZone);
+        Optional.ofNullable(resource.lossFactor())
+                .map(MarketService::convertToMillionths)
+                .ifPresent(terms::setLossFactorMillionths);
+        Optional.ofNullable(resource.commitmentMw())
+                .map(MarketService::convertToMillionths)
+                .ifPresent(terms::setCommitmentWatts);
+        Optional.ofNullable(resource.source())
+                .ifPresent(source -> terms.setIsPremisesSource(source == MeterSource.PREMISES));
+        ResourceChange.Builder change = ResourceChange.newBuilder()
+                .setTerms(terms)
+                .addAllAddedHomeIds(requireNonNull(request.addHomeIds()))
+                .addAllRemovedHomeIds(requireNonNull(request.removeHomeIds()));
+        return runner.acknowledgeWhenArchived(runner.commitRequest(
+                caller, "put_resource", request, operation -> operation.setChangeResource(change)));
+    }
+
+    private void exportMembers(String name, OutputStream output) throws IOException {
+        ResourceTable resources = getResources();
+        if (resources.listTerms().stream()
+                .noneMatch(terms -> terms.getResource().equals(name))) {
+            throw ProblemType.NOT_FOUND.createException("resource=" + name + " does not exist");
+        }
+        try (var csv = new CsvWriter(output, List.of("home_id"))) {
+            for (String homeId : resources.listMembers(replica.getEpochMillis()).get(name)) {
+                csv.addText(homeId).endRow();
+            }
+        }
+    }
+
+    private SignedManifest signSettlement(String eventId, Market market) throws IOException {
+        EventRecord event = replica.readCurrentState(state -> state.getEvents().findEvent(eventId))
+                .orElseThrow(() -> ProblemType.NOT_FOUND.createException("event_id=" + eventId + " does not exist"));
+        ResultVersion result = Iterables.getLast(results.getVersions(eventId), null);
+        if (result == null) {
+            throw ProblemType.REFUSED.createException("event_id=" + eventId + " has no result yet");
+        }
+        ResourceTable resources = getResources();
+        ListMultimap<String, String> members = resources.listMembers(event.getStartMillis());
+        List<MarketSettlement.Performance> performances = resources.listTermsInForce(event.getStartMillis()).stream()
+                .map(MarketService::describeTerms)
+                .filter(resource -> resource.market() == market)
+                .map(resource -> measureResource(event, resource, members.get(resource.name())))
+                .toList();
+        if (performances.isEmpty()) {
+            throw ProblemType.REFUSED.createException(
+                    "market=%s had no resource at the start of event_id=%s".formatted(market, eventId));
+        }
+        EventManifest manifest = result.event().manifest();
+        var settlement = new MarketSettlement(
+                eventId,
+                market,
+                Instant.ofEpochMilli(replica.getEpochMillis()),
+                new MarketSettlement.CustomerResult(
+                        manifest.version(),
+                        result.event().hash(),
+                        manifest.totals().shedWh()),
+                performances);
+        return SignedManifest.signDocument(
+                Mappers.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(settlement) + "\n",
+                context.secrets().readResultsKey(ClusterConfig.CENTER));
+    }
+
+    private MarketSettlement.Performance measureResource(
+            EventRecord event, MarketResource resource, List<String> homeIds) {
+        DeviceDirectory directory = replica.readState(CenterState::getDirectory);
+        SummedLoadRequest.Builder request = SummedLoadRequest.newBuilder()
+                .setEventId(event.getEventId())
+                .setMethod(new SettlementMethod(requireNonNull(resource.source()), requireNonNull(resource.method()))
+                        .toString());
+        if (resource.source() == MeterSource.PREMISES) {
+            request.setFloorsExports(requireNonNull(resource.market()).floorsExports());
+            homeIds.forEach(homeId -> directory.findHomeDevices(List.of(homeId)).stream()
+                    .boxed()
+                    .min(Comparator.comparing(
+                            index -> directory.getFinalRegion(index).isEmpty()))
+                    .map(directory::getDeviceId)
+                    .ifPresent(request::addDeviceIds));
+        } else {
+            directory.findHomeDevices(homeIds).stream()
+                    .mapToObj(directory::getDeviceId)
+                    .forEachOrdered(request::addDeviceIds);
+        }
+        Map<String, SummedLoad> loads = Maps.toMap(
+                new TreeSet<>(event.getSharesMap().keySet()),
+                region -> RegionResultsClient.connectToRegion(context, region).computeSummedLoad(request.build()));
+        Hasher membersHash = Hashing.sha256().newHasher();
+        homeIds.forEach(homeId -> membersHash.putString(homeId + "\n", UTF_8));
+        return new MarketSettlement.Performance(
+                resource,
+                homeIds.size(),
+                membersHash.hash().toString(),
+                request.getDeviceIdsCount(),
+                loads,
+                HourlyPerformance.computeHours(resource, loads.values()));
+    }
+
+    private ResourceTable getResources() {
+        return replica.readCurrentState(CenterState::getResources);
+    }
+
+    private static MarketResource describeTerms(ResourceTerms terms) {
+        return new MarketResource(
+                terms.getResource(),
+                Instant.ofEpochMilli(terms.getStartMillis()),
+                parseMarket(terms.getMarket()),
+                Strings.emptyToNull(terms.getZone()),
+                BaselineMethod.parseName(terms.getMethod()),
+                terms.hasLossFactorMillionths()
+                        ? BigDecimal.valueOf(terms.getLossFactorMillionths(), MarketResource.SCALE)
+                        : BigDecimal.ONE,
+                BigDecimal.valueOf(terms.getCommitmentWatts(), MarketResource.SCALE),
+                terms.getIsPremisesSource() ? MeterSource.PREMISES : MeterSource.DEVICES);
+    }
+
+    private static Market parseMarket(String name) {
+        return Arrays.stream(Market.values())
+                .filter(market -> market.toString().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new InvalidInputException(
+                        "market='%s' is not one of %s".formatted(name, List.of(Market.values()))));
+    }
+
+    private static long convertToMillionths(BigDecimal value) {
+        return value.movePointRight(MarketResource.SCALE).longValueExact();
+    }
+}

@@ -1,0 +1,101 @@
+package io.gridshed.center.markets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridshed.client.markets.Market;
+import io.gridshed.client.markets.MarketResource;
+import io.gridshed.client.markets.MarketSettlement;
+import io.gridshed.core.readings.ReadingFlags;
+import io.gridshed.core.results.SummedLoad;
+import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.verification.DeviceReadings;
+import io.gridshed.core.verification.InMemoryReadings;
+import io.gridshed.core.verification.VerificationParameters;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+class HourlyPerformanceTest {
+    private static final Instant START = Instant.parse("2026-08-14T17:00:00Z");
+    private static final int DAY_INTERVAL_COUNT = 288;
+
+    /**
+     * Two devices alternate between 900 and 100 Wh by day, so their sum is always 1,000, but each one's own highest days are not. The
+     * sum is 400 in the first nine intervals of the event, and 1,200 in the last three. The commitment is 500 Wh per interval.
+     */
+    @ParameterizedTest
+    @CsvSource({
+        "PJM, PJM_4_OF_5, 5280, 0.880",
+        "CAISO, CAISO_10_IN_10, 5940, 0.750",
+        "CAISO, CAISO_5_IN_10, 5940, 0.750",
+        "ERCOT, ERCOT_8_OF_10, 5280, 0.750"
+    })
+    void measuresTheSummedLoadUnderTheMarketsRules(
+            Market market, BaselineMethod method, long expectedPerformanceWh, BigDecimal expectedFactor) {
+        var parameters = new VerificationParameters(
+                method, START, START.plusSeconds(3600), 300, ZoneOffset.UTC, List.of(), List.of(), 45, 1);
+        var readings = new InMemoryReadings(List.of(createReadings(0), createReadings(1), createReadings(5000)));
+        var resource = new MarketResource(
+                "R1", null, market, null, method, new BigDecimal("1.1"), new BigDecimal("0.006"), null);
+
+        SummedLoad load = SummedLoad.computeLoad(
+                parameters, RoaringBitmap.bitmapOf(0, 1, 5000), readings, /* floorsExports= */ false);
+
+        assertThat(load.measuredDeviceCount()).isEqualTo(2);
+        assertThat(HourlyPerformance.computeHours(resource, List.of(load)))
+                .containsExactly(new MarketSettlement.Hour(
+                        START, 3600, 12_000, 7200, expectedPerformanceWh, 6000, expectedFactor));
+        assertThat(HourlyPerformance.computeHours(
+                        resource,
+                        List.of(SummedLoad.computeLoad(
+                                parameters, new RoaringBitmap(), readings, /* floorsExports= */ false))))
+                .containsExactly(new MarketSettlement.Hour(START, 3600, 0, 0, 0, 6000, new BigDecimal("0.000")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, -100", "true, 200"})
+    void floorsEachHomesExport(boolean floorsExports, long expectedLoadWh) {
+        var parameters = new VerificationParameters(
+                BaselineMethod.CAISO_10_IN_10,
+                START,
+                START.plusSeconds(300),
+                300,
+                ZoneOffset.UTC,
+                List.of(),
+                List.of(),
+                45,
+                1);
+        DeviceReadings exporter = createReadings(1);
+        exporter.energyWh()[30 * DAY_INTERVAL_COUNT] = -300;
+
+        SummedLoad load = SummedLoad.computeLoad(
+                parameters,
+                RoaringBitmap.bitmapOf(0, 1),
+                new InMemoryReadings(List.of(createReadings(0), exporter)),
+                floorsExports);
+
+        assertThat(load.intervals().loadWh().getFirst()).isEqualTo(expectedLoadWh);
+    }
+
+    /** Device 5000 lacks the event's first reading. */
+    private static DeviceReadings createReadings(int deviceIndex) {
+        var readings = new DeviceReadings.Builder();
+        for (int offset = -30 * DAY_INTERVAL_COUNT; offset < 60; offset++) {
+            int day = Math.floorDiv(offset, DAY_INTERVAL_COUNT);
+            int wattHours = 500;
+            if (offset >= 0 && offset < 12) {
+                wattHours = offset < 9 ? 200 : 600;
+            } else if (Math.floorMod(offset, DAY_INTERVAL_COUNT) < 12) {
+                wattHours = (day + deviceIndex) % 2 == 0 ? 900 : 100;
+            }
+            if (deviceIndex != 5000 || offset != 0) {
+                readings.acceptReading(offset, wattHours, ReadingFlags.PRESENT);
+            }
+        }
+        return readings.buildReadings(deviceIndex);
+    }
+}
