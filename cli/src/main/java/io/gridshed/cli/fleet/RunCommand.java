@@ -1,5 +1,7 @@
 package io.gridshed.cli.fleet;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.cli.common.DataDirectoryOption;
 import io.gridshed.cli.common.ExitStatus;
@@ -12,6 +14,7 @@ import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;
 import io.gridshed.simulator.fleet.FleetProgress;
+import io.gridshed.simulator.fleet.PremisesExport;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.SimulatedFleet;
 import io.gridshed.simulator.fleet.population.Population;
@@ -63,6 +66,13 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--output", paramLabel = "DIR", description = "Write this shard's part of the history.")
     private @Nullable Path outputDirectory;
 
+    @Option(
+            names = "--export-meters",
+            paramLabel = "DIR",
+            description =
+                    "Keep meters.csv and meter-readings.csv there up to date. Needs fleet.premises_meters in the scenario.")
+    private @Nullable Path meterDirectory;
+
     @Option(names = "--duration-s", paramLabel = "SECONDS", description = "Stop this long after connecting.")
     private long durationSeconds = Long.MAX_VALUE;
 
@@ -75,6 +85,11 @@ final class RunCommand implements Callable<Integer> {
         ClusterDirectory directory = dataDirectory.getClusterDirectory();
         var population =
                 new Population(definition.readScenario(directory.readConfig()).getFleetDefinition());
+        PremisesExport premises = meterDirectory == null ? null : new PremisesExport(population, meterDirectory);
+        if (premises != null && (premises.findSettings() == null || shard.count() > 1)) {
+            throw new InvalidInputException(
+                    "--export-meters needs fleet.premises_meters in the scenario, and excludes --shard");
+        }
         Path credentials = credentialsFile != null ? credentialsFile : fetchCredentials(population, directory);
         var stopped = new CountDownLatch(1);
         try (HistoryWriter history = outputDirectory == null
@@ -92,7 +107,7 @@ final class RunCommand implements Callable<Integer> {
                 caller.interrupt();
                 var _ = Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
             }));
-            return runFleet(fleet);
+            return runFleet(fleet, premises);
         } finally {
             if (credentialsFile == null) {
                 Files.delete(credentials);
@@ -124,12 +139,16 @@ final class RunCommand implements Callable<Integer> {
     }
 
     /** Devices that cannot connect keep trying, so an unreachable region does not stop the others. */
-    private int runFleet(Fleet fleet) {
+    private int runFleet(Fleet fleet, @Nullable PremisesExport premises) throws IOException {
         try {
             FleetProgress progress = fleet.awaitReady(STALL_TIMEOUT, state -> printProgress(state.toString()));
             command.commandLine().getOut().println((progress.isReady() ? "Ready: " : "Not ready: ") + progress);
             fleet.startTimeline();
             for (long second = 0; second < durationSeconds; second++) {
+                if (premises != null
+                        && second % requireNonNull(premises.findSettings()).intervalSeconds() == 0) {
+                    premises.writeFiles(fleet);
+                }
                 TimeUnit.SECONDS.sleep(1);
                 progress = fleet.getProgress(); // Throws if an event loop has failed.
             }

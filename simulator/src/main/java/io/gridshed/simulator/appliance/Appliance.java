@@ -189,11 +189,16 @@ public abstract class Appliance implements Cloneable {
      * has the model's daily shape, but is not continuous with the state at the origin.
      */
     public final int getHistoryWattHours(long startMillis, int intervalSeconds) {
-        double trueWatts = isUnpowered(startMillis + intervalSeconds * 500L)
-                ? 0
-                : getHistoryMeanWatts(startMillis, intervalSeconds);
+        double trueWatts = getTrueHistoryWatts(startMillis, intervalSeconds);
         double watts = meter == null ? trueWatts : meter.getHistoryWatts(startMillis, intervalSeconds, trueWatts);
         return toWattHours(watts, intervalSeconds);
+    }
+
+    /** Returns the true mean power of an interval before the origin. */
+    public final double getTrueHistoryWatts(long startMillis, int intervalSeconds) {
+        return isUnpowered(startMillis + intervalSeconds * 500L)
+                ? 0
+                : getHistoryMeanWatts(startMillis, intervalSeconds);
     }
 
     /** Stores {@link #getHistoryWattHours} of {@code count} consecutive intervals in {@code wattHours}. */

@@ -65,6 +65,9 @@ public interface Fleet extends Closeable {
     /** Returns the event's state as of the last few milliseconds. */
     EventTruth getEventTruth(String eventId);
 
+    /** Returns the energy behind the premises meters up to {@code endMillis}, which has passed. A home can be in several parts. */
+    List<PremisesTruth> listPremisesTruths(long endMillis);
+
     /** Stops all devices and completes the fleet's history files. */
     @Override
     void close() throws IOException;

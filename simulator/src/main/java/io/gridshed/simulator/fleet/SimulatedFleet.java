@@ -162,6 +162,11 @@ public final class SimulatedFleet implements Fleet {
     }
 
     @Override
+    public List<PremisesTruth> listPremisesTruths(long endMillis) {
+        return queryGroups(group -> group.getPremisesTruth(endMillis));
+    }
+
+    @Override
     public EventTruth getEventTruth(String eventId) {
         return queryGroups(group -> group.getEventTruth(eventId)).stream()
                 .reduce(EventTruth.NONE, EventTruth::addTruth);

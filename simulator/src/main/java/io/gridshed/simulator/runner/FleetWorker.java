@@ -30,6 +30,7 @@ public final class FleetWorker {
         RECORD_OPERATOR_CHANGE,
         LOG_ACKNOWLEDGED_READINGS,
         GET_EVENT_TRUTH,
+        LIST_PREMISES_TRUTHS,
         CLOSE
     }
 
@@ -73,6 +74,7 @@ public final class FleetWorker {
             case GET_PROGRESS -> result = fleet.getProgress();
             case MEASURE_USAGE -> result = fleet.measureUsage();
             case GET_EVENT_TRUTH -> result = fleet.getEventTruth(call.name());
+            case LIST_PREMISES_TRUTHS -> result = fleet.listPremisesTruths(call.number());
             case START_TIMELINE -> fleet.startTimeline();
             case RUN_STEP -> {
                 Step step = scenario.timeline().get((int) call.number());

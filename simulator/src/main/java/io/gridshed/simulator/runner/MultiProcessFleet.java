@@ -8,6 +8,7 @@ import io.gridshed.server.node.Futures;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetProgress;
+import io.gridshed.simulator.fleet.PremisesTruth;
 import io.gridshed.simulator.fleet.step.DeviceSelector;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.FleetUsageRecord;
@@ -144,6 +145,15 @@ final class MultiProcessFleet implements Fleet {
     @Override
     public void setStateListener(BiConsumer<String, DesiredState> listener) {
         throw new UnsupportedOperationException("A listener cannot observe the devices of other processes");
+    }
+
+    @Override
+    public List<PremisesTruth> listPremisesTruths(long endMillis) {
+        return Stream.concat(
+                        local.listPremisesTruths(endMillis).stream(),
+                        callWorkers(new Call(Method.LIST_PREMISES_TRUTHS, endMillis), PremisesTruth[].class).stream()
+                                .flatMap(Arrays::stream))
+                .toList();
     }
 
     @Override

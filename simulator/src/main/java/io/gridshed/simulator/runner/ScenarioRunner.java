@@ -14,6 +14,7 @@ import io.gridshed.simulator.fleet.Enrollment;
 import io.gridshed.simulator.fleet.Fleet;
 import io.gridshed.simulator.fleet.FleetOptions;
 import io.gridshed.simulator.fleet.FleetProgress;
+import io.gridshed.simulator.fleet.PremisesExport;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.SimulatedFleet;
 import io.gridshed.simulator.fleet.population.Population;
@@ -93,7 +94,14 @@ public final class ScenarioRunner {
                     deployment.prepareTimeline(scenario, history, log::printProgress);
             log.setStartMicros(getStartMicros(startTimeSupplier.get()));
             try (var run = new TimelineRun(
-                    scenario, deployment.getDirectory(), fleet, history, log, serverSteps, parts.getFirst())) {
+                    scenario,
+                    deployment.getDirectory(),
+                    fleet,
+                    history,
+                    log,
+                    serverSteps,
+                    parts.getFirst(),
+                    new PremisesExport(population, outputDirectory))) {
                 run.runTimeline();
                 if (isOperator) {
                     deployment.recoverCluster().forEach(log::addViolation);

@@ -1,18 +1,24 @@
 package io.gridshed.simulator.runner;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.readings.ReadingFileReport;
 import io.gridshed.simulator.check.Promise;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.Fleet;
+import io.gridshed.simulator.fleet.PremisesExport;
 import io.gridshed.simulator.fleet.Shard;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
 import io.gridshed.simulator.history.RunRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
+import io.gridshed.simulator.scenario.OperatorStep;
 import io.gridshed.simulator.scenario.Scenario;
 import io.gridshed.simulator.scenario.Step;
 import io.gridshed.simulator.scenario.Timeline;
@@ -32,6 +38,7 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
     private final RunLog log;
     private final Deployment.ServerStepExecutor serverSteps;
     private final Shard shard;
+    private final PremisesExport premises;
     private final Map<String, OperatorClient> clientsBySite;
     private final OperatorClient center;
     private final RequestSender sender;
@@ -48,7 +55,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             HistoryWriter history,
             RunLog log,
             Deployment.ServerStepExecutor serverSteps,
-            Shard shard) {
+            Shard shard,
+            PremisesExport premises) {
+        this.premises = premises;
         this.shard = shard;
         this.scenario = scenario;
         this.directory = directory;
@@ -135,7 +144,23 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
             case Step.OnServers(ServerStep action) -> serverSteps.runStep(action, step.saveAs(), startedCallback);
             case Step.ByOperator action
             when shard.index() != 0 -> operatorSteps.observeStep(step, action.step(), stepIndex);
-            case Step.ByOperator action -> operatorSteps.runStep(step, action, stepIndex, startedCallback);
+            case Step.ByOperator action -> {
+                if (action.step() instanceof OperatorStep.RequestResults && premises.findSettings() != null) {
+                    importPremisesMeters();
+                }
+                operatorSteps.runStep(step, action, stepIndex, startedCallback);
+            }
+        }
+    }
+
+    private void importPremisesMeters() throws IOException {
+        checkState(shard.count() == 1, "fleet.premises_meters needs the whole fleet on one machine");
+        try {
+            ReadingFileReport report = premises.importFiles(fleet, center);
+            log.printProgress("Premises readings: outcome=%s, counted_count=%d, problems=%s"
+                    .formatted(report.outcome(), report.countedCount(), report.problems()));
+        } catch (ProblemException e) {
+            log.printProgress("The import of the premises meters failed: " + e.getMessage());
         }
     }
 

@@ -1,11 +1,15 @@
 package io.gridshed.simulator.fleet.runtime;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import io.gridshed.agent.AgentRuntime;
 import io.gridshed.core.time.TimerWheel;
 import io.gridshed.protocol.message.DesiredState;
 import io.gridshed.simulator.fleet.EventTruth;
 import io.gridshed.simulator.fleet.FleetProgress;
+import io.gridshed.simulator.fleet.PremisesTruth;
 import io.gridshed.simulator.fleet.link.DatagramCounts;
 import io.gridshed.simulator.fleet.link.HomeLink;
 import io.gridshed.simulator.fleet.link.HomeOutages;
@@ -17,9 +21,11 @@ import io.gridshed.simulator.fleet.readings.ReadingContext;
 import io.gridshed.simulator.fleet.settings.ClockSettings;
 import io.gridshed.simulator.fleet.settings.FleetDefinition;
 import io.gridshed.simulator.fleet.settings.NetworkSettings;
+import io.gridshed.simulator.fleet.settings.PremisesMeterSettings;
 import io.gridshed.simulator.fleet.settings.Transport;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.fleet.timer.EventLoop;
+import io.gridshed.simulator.fleet.truth.HomeEnergy;
 import io.gridshed.simulator.fleet.truth.ShedLedgers;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.StartupRecord;
@@ -29,6 +35,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
@@ -67,6 +75,7 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
     private final InputBatch input;
     private final IntArrayList dueSlots = new IntArrayList();
     private final IntConsumer dueSlotCollector = dueSlots::add;
+    private final Map<Integer, HomeEnergy> energyByHome = new HashMap<>();
     private @Nullable HomeOutages outages;
     private int bootedCount;
     private int tcpDeviceCount;
@@ -182,6 +191,17 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
         return context.ledgers().getEventTruth(eventId);
     }
 
+    public PremisesTruth getPremisesTruth(long endMillis) {
+        Map<Integer, HomeEnergy> copies = new HashMap<>(Maps.transformValues(energyByHome, HomeEnergy::copyEnergy));
+        for (int slot = 0; slot < devices.length; slot++) {
+            int home = blueprint.options().population().getHome(deviceNumbers[slot]);
+            devices[slot].meter.addRemainingEnergy(requireNonNull(copies.get(home)), endMillis);
+        }
+        return new PremisesTruth(
+                blueprint.originMillis(),
+                new HashMap<>(Maps.transformValues(copies, energy -> energy.listWattHours(endMillis))));
+    }
+
     public int countComfortViolations() {
         return (int) Arrays.stream(devices)
                 .filter(device -> device.meter.getAppliance().hasViolatedComfort())
@@ -282,6 +302,11 @@ public final class DeviceGroup implements EventLoop.Worker, Closeable {
                             .createAppliance(device, population.getType(device), population.getRegion(device)),
                     DeviceClock.drawClock(seed, device, definition.clocks(), offsetClasses, blueprint.originMillis()),
                     link);
+            PremisesMeterSettings premises = definition.fleet().premisesMeters();
+            if (premises != null) {
+                devices[slot].meter.setHomeEnergy(energyByHome.computeIfAbsent(
+                        home, _ -> new HomeEnergy(blueprint.originMillis(), premises.intervalSeconds())));
+            }
             if (population.getTransport(device) == Transport.OCPP) {
                 devices[slot].installFirmware(new OcppFirmware(devices[slot], blueprint, device));
                 tcpDeviceCount++;

@@ -55,6 +55,7 @@ public record FleetSettings(
         List<MeterFault> meterFaults,
         List<VendorCloudSettings> vendorClouds,
         Map<ChargerQuirk, Double> chargerQuirks,
+        @Nullable PremisesMeterSettings premisesMeters,
         Map<DeviceType, DeviceTypeSettings> deviceTypes) {
     public FleetSettings {
         regionFractions = ImmutableMap.copyOf(checkPresent("region_fractions", regionFractions));

@@ -16,6 +16,12 @@ public final class HomeEnergy {
         intervalMillis = 1000L * intervalSeconds;
     }
 
+    public HomeEnergy copyEnergy() {
+        var copy = new HomeEnergy(originMillis, (int) (intervalMillis / 1000));
+        copy.wattHours.addAll(wattHours);
+        return copy;
+    }
+
     /** Returns the intervals that end by {@code endMillis}, to which every device must have advanced. */
     public List<Double> listWattHours(long endMillis) {
         return DoubleArrayList.wrap(Arrays.copyOf(wattHours.elements(), Math.max(0, getOffset(endMillis))));

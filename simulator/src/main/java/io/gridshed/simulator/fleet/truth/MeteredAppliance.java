@@ -13,6 +13,7 @@ public final class MeteredAppliance {
     private final Appliance appliance;
     private @Nullable ShedLedger ledger;
     private @Nullable EarlierRebound earlierRebound;
+    private @Nullable HomeEnergy homeEnergy;
     private boolean isCurtailed;
     private long timeMillis;
     private double creditedWattHours;
@@ -27,6 +28,16 @@ public final class MeteredAppliance {
         return appliance;
     }
 
+    /** Call it before the first advance. */
+    public void setHomeEnergy(HomeEnergy homeEnergy) {
+        this.homeEnergy = homeEnergy;
+    }
+
+    /** Adds the energy up to {@code endMillis} without advancing, since the agent may still have to meter earlier intervals. */
+    public void addRemainingEnergy(HomeEnergy target, long endMillis) {
+        target.advanceAppliance(appliance.copyState(), timeMillis, endMillis);
+    }
+
     public boolean wasEverCurtailed() {
         return ledger != null;
     }
@@ -39,6 +50,9 @@ public final class MeteredAppliance {
     public void advanceTo(long targetMillis) {
         if (targetMillis <= timeMillis) {
             return;
+        }
+        if (homeEnergy != null) {
+            homeEnergy.advanceAppliance(appliance, timeMillis, targetMillis);
         }
         appliance.advanceTo(targetMillis);
         if (ledger != null) {
