@@ -1,5 +1,8 @@
 package io.gridshed.core.observation;
 
+import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.device.IntColumn;
@@ -23,12 +26,16 @@ public final class DenseSlots {
     private static final int BLOCK_SHIFT = 10;
     private static final int WORD_SHIFT = 5;
     private static final int WORDS_PER_BLOCK = 1 << (BLOCK_SHIFT - WORD_SHIFT);
+    private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final IntPredicate isExpected;
     private final IntColumn keysBySlot = new IntColumn();
 
-    /** A word holds a bit for each of 32 keys that is set if the key is expected, below the slot of the first such key. */
-    private volatile AtomicReferenceArray<long @Nullable []> blocks = new AtomicReferenceArray<>(0);
+    /**
+     * A word holds a bit for each of 32 keys that is set if the key is expected, below 1 plus the slot of the first such key.
+     * It is 0 before the first use of its block.
+     */
+    private volatile long[] words = new long[0];
 
     /** Open addressing with linear probing. An element is 0, or holds key + 1 above the slot. */
     private volatile AtomicLongArray unexpectedKeys = new AtomicLongArray(16);
@@ -43,14 +50,13 @@ public final class DenseSlots {
 
     /** Returns the slot of {@code key}, or {@link #NOT_FOUND}. An expected key may have a slot before its first use. */
     public int findSlot(int key) {
-        long[] block = findBlock(key >>> BLOCK_SHIFT);
-        if (block == null) {
+        long word = getWord(key);
+        if (word == 0) {
             return NOT_FOUND;
         }
-        long word = block[(key >>> WORD_SHIFT) & (WORDS_PER_BLOCK - 1)];
         int keyBit = 1 << key;
         return ((int) word & keyBit) != 0
-                ? (int) (word >>> Integer.SIZE) + Integer.bitCount((int) word & (keyBit - 1))
+                ? (int) (word >>> Integer.SIZE) - 1 + Integer.bitCount((int) word & (keyBit - 1))
                 : findUnexpectedSlot(key);
     }
 
@@ -68,9 +74,10 @@ public final class DenseSlots {
         return slotCount;
     }
 
-    private long @Nullable [] findBlock(int blockIndex) {
-        AtomicReferenceArray<long @Nullable []> currentBlocks = blocks;
-        return blockIndex < currentBlocks.length() ? currentBlocks.getAcquire(blockIndex) : null;
+    private long getWord(int key) {
+        long[] currentWords = words;
+        int wordIndex = key >>> WORD_SHIFT;
+        return wordIndex < currentWords.length ? (long) WORD.getAcquire(currentWords, wordIndex) : 0;
     }
 
     private int findUnexpectedSlot(int key) {
@@ -88,7 +95,7 @@ public final class DenseSlots {
 
     private synchronized int assignSlot(int key) {
         checkArgument(key >= 0, "key=%s is negative", key);
-        if (findBlock(key >>> BLOCK_SHIFT) == null) {
+        if (getWord(key) == 0) {
             addBlock(key >>> BLOCK_SHIFT);
         }
         int slot = findSlot(key);
@@ -105,7 +112,7 @@ public final class DenseSlots {
         var block = new long[WORDS_PER_BLOCK];
         int nextSlot = slotCount;
         for (int wordIndex = 0; wordIndex < WORDS_PER_BLOCK; wordIndex++) {
-            block[wordIndex] = (long) nextSlot << Integer.SIZE;
+            block[wordIndex] = (nextSlot + 1L) << Integer.SIZE;
             for (int bit = 0; bit < Integer.SIZE; bit++) {
                 int key = blockIndex << BLOCK_SHIFT | wordIndex << WORD_SHIFT | bit;
                 if (isExpected.test(key)) {
@@ -115,14 +122,13 @@ public final class DenseSlots {
             }
         }
         slotCount = nextSlot;
-        if (blockIndex >= blocks.length()) {
-            var grown = new AtomicReferenceArray<long @Nullable []>(2 * blockIndex + 1);
-            for (int i = 0; i < blocks.length(); i++) {
-                grown.setPlain(i, blocks.getPlain(i));
-            }
-            blocks = grown;
+        int firstWordIndex = blockIndex * WORDS_PER_BLOCK;
+        if (firstWordIndex >= words.length) {
+            words = Arrays.copyOf(words, (blockIndex + blockIndex / 4 + 1) * WORDS_PER_BLOCK);
         }
-        blocks.setRelease(blockIndex, block);
+        for (int wordIndex = 0; wordIndex < WORDS_PER_BLOCK; wordIndex++) {
+            WORD.setRelease(words, firstWordIndex + wordIndex, block[wordIndex]);
+        }
     }
 
     private void addUnexpectedKey(int key, int slot) {

@@ -36,20 +36,16 @@ public final class DeviceObservations {
     private static final long PEER_MASK = (1 << PEER_BITS) - 1;
     private static final long PEERS_MASK = (1 << HEARD_SHIFT) - 1;
 
-    private static final int PAGE_SHIFT = 14;
-    private static final int PAGE_DEVICE_COUNT = 1 << PAGE_SHIFT;
-    private static final int PAGE_COUNT = 1 << 13;
-
     private static final int LAST_HEARD_FIELD = 0;
     private static final int CONFIRMED_INDEX_FIELD = 1;
     private static final int MEASUREMENT_FIELD = 2;
     private static final int MEASURED_INDEX_FIELD = 3;
     private static final int FIELD_COUNT = 4;
 
-    private final AtomicReferenceArray<AtomicLongArray> pages = new AtomicReferenceArray<>(PAGE_COUNT);
+    private final AtomicRecords records = new AtomicRecords(FIELD_COUNT);
 
     /** A page exists only once one of its devices has stated the age of its power. */
-    private final AtomicReferenceArray<AtomicLongArray> powerTimePages = new AtomicReferenceArray<>(PAGE_COUNT);
+    private final AtomicRecords powerTimes = new AtomicRecords(1);
 
     private final IntPredicate isExpected;
     private final DenseSlots slots;
@@ -91,15 +87,13 @@ public final class DeviceObservations {
     /** Records that another node heard the device. Returns false if it was one of the last two peers that did. */
     public boolean recordServingPeer(int deviceIndex, int nodeIndex) {
         int slot = slots.getSlot(deviceIndex);
-        AtomicLongArray page = getPage(slot);
-        int offset = getOffset(slot, LAST_HEARD_FIELD);
         while (true) {
-            long current = page.getAcquire(offset);
+            long current = records.getField(slot, LAST_HEARD_FIELD);
             if ((current & PEER_MASK) == nodeIndex + 1) {
                 return false;
             }
             long updated = (current & ~PEERS_MASK) | (current & PEER_MASK) << PEER_BITS | (nodeIndex + 1);
-            if (page.compareAndSet(offset, current, updated)) {
+            if (records.compareAndSetField(slot, LAST_HEARD_FIELD, current, updated)) {
                 return ((current >> PEER_BITS) & PEER_MASK) != nodeIndex + 1;
             }
         }
@@ -154,12 +148,12 @@ public final class DeviceObservations {
 
     /** Records an authenticated message received at {@code heardMillis}. */
     public void recordContact(int deviceIndex, long heardMillis) {
-        advanceField(deviceIndex, LAST_HEARD_FIELD, heardMillis << HEARD_SHIFT, PEERS_MASK);
+        advanceField(records, slots.getSlot(deviceIndex), LAST_HEARD_FIELD, heardMillis << HEARD_SHIFT, PEERS_MASK);
     }
 
     /** Records that the device applied the state with {@code appliedIndex}. */
     public void recordConfirmation(int deviceIndex, long appliedIndex) {
-        advanceField(deviceIndex, CONFIRMED_INDEX_FIELD, appliedIndex, 0);
+        advanceField(records, slots.getSlot(deviceIndex), CONFIRMED_INDEX_FIELD, appliedIndex, 0);
     }
 
     /**
@@ -170,58 +164,34 @@ public final class DeviceObservations {
         long measuredIndex = getMeasuredIndex(deviceIndex);
         if (appliedIndex > measuredIndex) {
             int slot = slots.getSlot(deviceIndex);
-            getPage(slot).setRelease(getOffset(slot, MEASUREMENT_FIELD), measurement);
-            advanceField(deviceIndex, MEASURED_INDEX_FIELD, appliedIndex, 0);
+            records.setField(slot, MEASUREMENT_FIELD, measurement);
+            advanceField(records, slot, MEASURED_INDEX_FIELD, appliedIndex, 0);
         } else if (appliedIndex == measuredIndex) {
-            advanceField(deviceIndex, MEASUREMENT_FIELD, measurement, 0);
+            advanceField(records, slots.getSlot(deviceIndex), MEASUREMENT_FIELD, measurement, 0);
         }
     }
 
     /** Returns when the device measured its newest power, to the second, or {@link #NONE} if it has never said so. */
     public long getPowerTimeMillis(int deviceIndex) {
-        int slot = slots.findSlot(deviceIndex);
-        AtomicLongArray page = slot == DenseSlots.NOT_FOUND ? null : powerTimePages.getAcquire(slot >>> PAGE_SHIFT);
-        return page == null ? NONE : page.getAcquire(slot % PAGE_DEVICE_COUNT);
+        return powerTimes.getField(slots.findSlot(deviceIndex), 0);
     }
 
     /** Records that the device measured its newest power at {@code timeMillis}, which is before the receipt. */
     public void recordPowerTime(int deviceIndex, long timeMillis) {
         int slot = slots.getSlot(deviceIndex);
-        getPage(powerTimePages, slot, 1)
-                .accumulateAndGet(slot % PAGE_DEVICE_COUNT, timeMillis / 1000 * 1000, Math::max);
+        advanceField(powerTimes, slot, 0, timeMillis / 1000 * 1000, 0);
     }
 
     private long getField(int deviceIndex, int field) {
         checkArgument(deviceIndex >= 0, "deviceIndex=%s is negative", deviceIndex);
-        int slot = slots.findSlot(deviceIndex);
-        AtomicLongArray page = slot == DenseSlots.NOT_FOUND ? null : pages.getAcquire(slot >>> PAGE_SHIFT);
-        return page == null ? NONE : page.getAcquire(getOffset(slot, field));
+        return records.getField(slots.findSlot(deviceIndex), field);
     }
 
     /** Raises a field to {@code value}, and keeps its bits in {@code retainedMask}. */
-    private void advanceField(int deviceIndex, int field, long value, long retainedMask) {
-        int slot = slots.getSlot(deviceIndex);
-        AtomicLongArray page = getPage(slot);
-        int offset = getOffset(slot, field);
-        long current = page.getAcquire(offset);
-        while (current < value && !page.compareAndSet(offset, current, value | (current & retainedMask))) {
-            current = page.getAcquire(offset);
+    private static void advanceField(AtomicRecords table, int slot, int field, long value, long retainedMask) {
+        long current = table.getField(slot, field);
+        while (current < value && !table.compareAndSetField(slot, field, current, value | (current & retainedMask))) {
+            current = table.getField(slot, field);
         }
-    }
-
-    private AtomicLongArray getPage(int slot) {
-        return getPage(pages, slot, FIELD_COUNT);
-    }
-
-    private static AtomicLongArray getPage(AtomicReferenceArray<AtomicLongArray> pages, int slot, int fieldCount) {
-        int pageIndex = slot >>> PAGE_SHIFT;
-        if (pages.getAcquire(pageIndex) == null) {
-            pages.compareAndSet(pageIndex, null, new AtomicLongArray(PAGE_DEVICE_COUNT * fieldCount));
-        }
-        return pages.getAcquire(pageIndex);
-    }
-
-    private static int getOffset(int slot, int field) {
-        return (slot & (PAGE_DEVICE_COUNT - 1)) * FIELD_COUNT + field;
     }
 }

@@ -24,6 +24,8 @@ final class ObservationRecorder {
     private final DeviceRegistry registry;
     private final DeviceObservations observations;
     private final IntArrayList heardDevices = new IntArrayList();
+    private boolean isRegionTimeValid;
+    private long regionTimeMillis;
     private boolean isUrgent;
     private long nextPublishMillis;
 
@@ -44,14 +46,19 @@ final class ObservationRecorder {
         this.pushes = pushes;
     }
 
+    /** Sets the time of the following statuses. A clock read per status would take 3% of a shard's time. */
+    void readClock() {
+        isRegionTimeValid = clock.isRegionTimeValid();
+        regionTimeMillis = clock.getRegionTimeMillis();
+    }
+
     /** A measurement needs a time. A confirmation without it would vouch for an older one, so neither is recorded then. */
     void recordStatus(int deviceIndex, StatusView status) {
-        if (!clock.isRegionTimeValid()) {
+        if (!isRegionTimeValid) {
             return;
         }
         long appliedIndex = getLocalIndex(deviceIndex, status);
         recordConfirmation(deviceIndex, appliedIndex);
-        long regionTimeMillis = clock.getRegionTimeMillis();
         observations.recordContact(deviceIndex, regionTimeMillis);
         if (status.powerAgeMillis() > 0) {
             observations.recordPowerTime(deviceIndex, regionTimeMillis - status.powerAgeMillis());
