@@ -1,16 +1,14 @@
 package io.gridshed.core.observation;
 
-import java.util.Arrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.gridshed.core.device.IntColumn;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the keys that one node uses, out of a much larger range, to consecutive slots, so that per-device arrays are as

@@ -1,6 +1,7 @@
 package io.gridshed.gateway.coap;
 
 import io.gridshed.gateway.shard.ShardLayout;
+import io.gridshed.gateway.shard.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.util.Arrays;
 
@@ -11,17 +12,23 @@ final class AddressTable {
     private static final long IPV6_FLAG = 1L << 56;
 
     /** Per slot, from the lowest bit: the IPv4 host, the port, the local index and {@link #IPV6_FLAG}. */
-    private long[] entries = new long[0];
+    private final int entryField;
 
+    private final SlotRecords records;
     private long[] ipv6Hosts = new long[0];
 
+    AddressTable(SlotRecords records) {
+        this.records = records;
+        entryField = records.addLongField();
+    }
+
     void setAddress(int slot, PeerAddress address) {
-        if (slot >= entries.length) {
-            entries = Arrays.copyOf(entries, ShardLayout.computeCapacity(slot));
-        }
-        entries[slot] = (long) address.getLocalIndex() << LOCAL_INDEX_SHIFT
-                | (long) address.getPort() << PORT_SHIFT
-                | (address.isIpv4() ? Integer.toUnsignedLong((int) address.getHostLow()) : IPV6_FLAG);
+        records.setLong(
+                slot,
+                entryField,
+                (long) address.getLocalIndex() << LOCAL_INDEX_SHIFT
+                        | (long) address.getPort() << PORT_SHIFT
+                        | (address.isIpv4() ? Integer.toUnsignedLong((int) address.getHostLow()) : IPV6_FLAG));
         if (!address.isIpv4()) {
             if (2 * slot >= ipv6Hosts.length) {
                 ipv6Hosts = Arrays.copyOf(ipv6Hosts, 2 * ShardLayout.computeCapacity(slot));
@@ -32,12 +39,12 @@ final class AddressTable {
     }
 
     boolean hasAddress(int slot) {
-        return slot < entries.length && entries[slot] != 0;
+        return records.getLong(slot, entryField) != 0;
     }
 
     /** The slot must have an address. */
     void readAddress(int slot, PeerAddress target) {
-        long entry = entries[slot];
+        long entry = records.getLong(slot, entryField);
         int port = (char) (entry >>> PORT_SHIFT);
         int localIndex = (int) (entry >>> LOCAL_INDEX_SHIFT) & PeerAddress.MAX_LOCAL_INDEX;
         if ((entry & IPV6_FLAG) == 0) {

@@ -45,7 +45,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
     private final DeviceSlots slots;
     private final SessionReplacements replacements;
     private final SessionTable sessions = new SessionTable();
-    private final PushAddresses addresses = new PushAddresses();
+    private final PushAddresses addresses;
     private final PeerAddress pushDestination = new PeerAddress();
     private final NodeEndpoint endpoint;
     private final ReleaseTokenIssuer tokens;
@@ -77,6 +77,7 @@ final class CoapShard implements DeviceLink, DatagramPool.DatagramHandler {
         registry = state.getRegistry();
         this.output = output;
         slots = shard.getSlots();
+        addresses = new PushAddresses(slots.getRecords());
         replacements = new SessionReplacements(registry, counters);
         endpoint = new NodeEndpoint(secret, sessions, keys, this::assignSlot);
         tokens = new ReleaseTokenIssuer(endpoint, keys, state.getShadows()::getDesiredState, random);

@@ -1,5 +1,6 @@
 package io.gridshed.gateway.coap;
 
+import io.gridshed.gateway.shard.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.util.BitSet;
 
@@ -8,13 +9,17 @@ import java.util.BitSet;
  * original changes it. The original then arrives as a replay from the previous address, which gets the pushes too.
  */
 final class PushAddresses {
-    private final AddressTable current = new AddressTable();
-    private final AddressTable previous = new AddressTable();
+    private final AddressTable current;
+    private final AddressTable previous = new AddressTable(new SlotRecords());
 
     /** The slots whose previous address has sent a replay since their newest request. */
     private final BitSet contestedSlots = new BitSet();
 
     private final PeerAddress scratch = new PeerAddress();
+
+    PushAddresses(SlotRecords records) {
+        current = new AddressTable(records);
+    }
 
     boolean hasAddress(int slot) {
         return current.hasAddress(slot);

@@ -23,7 +23,7 @@ public final class BacklogWorker implements Worker {
         this.slots = slots;
         this.uploads = uploads;
         requestQueue = new TaskQueue(QUEUE_CAPACITY, counters);
-        rateLimiter = new DeviceRateLimiter(settings, counters);
+        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
     }
 
     public TaskQueue getRequestQueue() {

@@ -7,6 +7,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class DeviceSlots {
     private final ShardLayout layout;
     private final int shardIndex;
+    private final SlotRecords records = new SlotRecords();
     private final RoaringBitmap indexedDevices = new RoaringBitmap();
     private int indexedSlotCount;
 
@@ -35,6 +36,10 @@ public final class DeviceSlots {
             indexedDevices.add(getDeviceIndex(indexedSlotCount));
         }
         return indexedDevices;
+    }
+
+    public SlotRecords getRecords() {
+        return records;
     }
 
     int getShardCount() {

@@ -120,7 +120,7 @@ public final class GatewayCore {
     private GatewayShard createShard(GatewayDependencies dependencies, DeviceSlots slots) {
         ShadowTable shadows = dependencies.control().getState().getShadows();
         DigestExchange digests = dependencies.digests();
-        var sessions = new SessionStates(registry);
+        var sessions = new SessionStates(registry, slots.getRecords());
         var pushes = new PushScheduler(
                 settings,
                 clock,

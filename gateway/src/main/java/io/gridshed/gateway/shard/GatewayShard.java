@@ -95,8 +95,8 @@ public final class GatewayShard implements Worker {
         priorityQueue = new RequestQueue(counters);
         unconfirmedCommands = handlers.unconfirmedCommands();
         handshakeQueue = new RequestQueue(counters);
-        rateLimiter = new DeviceRateLimiter(settings, counters);
-        confirmationRateLimiter = new DeviceRateLimiter(settings, counters);
+        rateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
+        confirmationRateLimiter = new DeviceRateLimiter(settings, counters, slots.getRecords());
         pushes = handlers.pushes();
         recorder = handlers.recorder();
         optOuts = handlers.optOuts();
@@ -138,7 +138,10 @@ public final class GatewayShard implements Worker {
         if (isUrgentHandshake) {
             return handshakeQueue.getArrivals();
         }
-        return (areRequestsWaiting && unconfirmedCommands.mayHoldReplacedLease(deviceIndex) ? priorityQueue : requestQueue).getArrivals();
+        return (areRequestsWaiting && unconfirmedCommands.mayHoldReplacedLease(deviceIndex)
+                        ? priorityQueue
+                        : requestQueue)
+                .getArrivals();
     }
 
     @Override

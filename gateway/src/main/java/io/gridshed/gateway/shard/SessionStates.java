@@ -11,19 +11,25 @@ import org.jspecify.annotations.Nullable;
 final class SessionStates {
     private final DeviceRegistry registry;
     private @Nullable DeviceLink[] links = new DeviceLink[0];
-    private boolean[] isPrimary = new boolean[0];
+    private final SlotRecords records;
+    private final int contactSecondsField;
 
-    private char[] roundTripMillis = new char[0];
-    private int[] contactTimeSeconds = new int[0];
+    /** The round-trip time in milliseconds, shifted left by one bit, with whether this node is the primary in the lowest bit. */
+    private final int syncField;
+
     private int sessionCount;
 
     /** The highest opt-out counter reported, shifted left by one bit, with its state in the lowest bit; unsigned. */
-    private int[] optOutReports = new int[0];
+    private final int optOutField;
 
     /** By slot: the key generation of its opt-out report. Most devices keep generation 0 and have no entry. */
     private final Int2IntOpenHashMap reportGenerations = new Int2IntOpenHashMap();
 
-    SessionStates(DeviceRegistry registry) {
+    SessionStates(DeviceRegistry registry, SlotRecords records) {
+        this.records = records;
+        contactSecondsField = records.addIntField();
+        syncField = records.addIntField();
+        optOutField = records.addIntField();
         this.registry = registry;
     }
 
@@ -34,43 +40,43 @@ final class SessionStates {
             sessionCount += links[slot] == null ? 1 : 0;
             links[slot] = link;
         }
-        isPrimary[slot] = request.isPrimary();
-        roundTripMillis[slot] = (char) Math.min(request.roundTripMillis(), Character.MAX_VALUE);
+        records.setInt(
+                slot,
+                syncField,
+                Math.min(request.roundTripMillis(), Character.MAX_VALUE) << 1 | (request.isPrimary() ? 1 : 0));
         recordContact(slot, nowMillis);
     }
 
     /** Records a sync, or an upload, which may replace a heartbeat. */
     void recordContact(int slot, long nowMillis) {
-        ensureCapacity(slot);
-        contactTimeSeconds[slot] = (int) (nowMillis / 1000);
+        records.setInt(slot, contactSecondsField, (int) (nowMillis / 1000));
     }
 
     void recordOptOutState(int slot, int keyGeneration, StatusView status) {
-        ensureCapacity(slot);
         int comparison = Integer.compareUnsigned(keyGeneration, reportGenerations.get(slot));
         if (comparison < 0) {
             return;
         }
         if (comparison > 0) {
             reportGenerations.put(slot, keyGeneration);
-            optOutReports[slot] = 0;
+            records.setInt(slot, optOutField, 0);
         }
         int report = status.optOutCounter() << 1 | (status.isOptedOut() ? 1 : 0);
-        if (Integer.compareUnsigned(report, optOutReports[slot]) > 0) {
-            optOutReports[slot] = report;
+        if (Integer.compareUnsigned(report, records.getInt(slot, optOutField)) > 0) {
+            records.setInt(slot, optOutField, report);
         }
     }
 
     void clearUncountedOptOut(int slot) {
-        if (slot < optOutReports.length && optOutReports[slot] == 1) {
-            optOutReports[slot] = 0;
+        if (records.getInt(slot, optOutField) == 1) {
+            records.setInt(slot, optOutField, 0);
         }
     }
 
     /** Returns whether the device reported an opt-out that no committed change of its state supersedes. */
     boolean isOptedOut(int slot, int deviceIndex) {
-        return (optOutReports[slot] & 1) != 0
-                && optOutReports[slot] >>> 1 >= registry.getOptOutCounter(deviceIndex)
+        return (records.getInt(slot, optOutField) & 1) != 0
+                && records.getInt(slot, optOutField) >>> 1 >= registry.getOptOutCounter(deviceIndex)
                 && reportGenerations.get(slot) == registry.getKeyGeneration(deviceIndex);
     }
 
@@ -81,16 +87,16 @@ final class SessionStates {
     }
 
     boolean isPrimary(int slot) {
-        return isPrimary[slot];
+        return (records.getInt(slot, syncField) & 1) != 0;
     }
 
     /** Returns the round-trip time that the device measured, or 0 if it has none. */
     int getRoundTripMillis(int slot) {
-        return roundTripMillis[slot];
+        return records.getInt(slot, syncField) >>> 1;
     }
 
     int getSecondsSinceContact(int slot, long nowMillis) {
-        return (int) (nowMillis / 1000) - contactTimeSeconds[slot];
+        return (int) (nowMillis / 1000) - records.getInt(slot, contactSecondsField);
     }
 
     /** Returns the number of devices that have synced. */
@@ -102,10 +108,6 @@ final class SessionStates {
         if (slot >= links.length) {
             int capacity = ShardLayout.computeCapacity(slot);
             links = Arrays.copyOf(links, capacity);
-            isPrimary = Arrays.copyOf(isPrimary, capacity);
-            roundTripMillis = Arrays.copyOf(roundTripMillis, capacity);
-            contactTimeSeconds = Arrays.copyOf(contactTimeSeconds, capacity);
-            optOutReports = Arrays.copyOf(optOutReports, capacity);
         }
     }
 }

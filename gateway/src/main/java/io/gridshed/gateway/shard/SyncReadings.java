@@ -6,7 +6,6 @@ import io.gridshed.protocol.message.ReadingCursor;
 import io.gridshed.protocol.message.UploadCredit;
 import io.gridshed.protocol.wire.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 
 /**
  * Stores the readings that a shard's syncs carry. A device repeats them in each sync until a reply acknowledges them,
@@ -20,6 +19,7 @@ final class SyncReadings {
     private static final int COUNT_MASK = 0xF;
 
     private final UploadBatcher uploads;
+    private final SlotRecords records;
     private final ReadingCursor cursor = new ReadingCursor();
     private final ByteWriter remainderBytes = new ByteWriter(ReadingChunk.MAX_ENCODED_LENGTH);
     private final ReadingCursor remainderCursor = new ReadingCursor();
@@ -28,10 +28,13 @@ final class SyncReadings {
     private int builderIntervalSeconds = 1;
 
     /** Per slot: a hash of consecutive readings, with their count in the bits of {@link #COUNT_MASK}. */
-    private long[] fingerprints = new long[0];
+    private final int fingerprintField;
 
     SyncReadings(UploadBatcher uploads, DeviceSlots slots) {
-        commitListener = (deviceIndex, fingerprint) -> fingerprints[slots.getSlot(deviceIndex)] = fingerprint;
+        records = slots.getRecords();
+        fingerprintField = records.addLongField();
+        commitListener = (deviceIndex, fingerprint) ->
+                records.setLong(slots.getSlot(deviceIndex), fingerprintField, fingerprint);
         this.uploads = uploads;
     }
 
@@ -41,11 +44,9 @@ final class SyncReadings {
         if (chunk.getReadingCount() > UploadCredit.MAX_CURRENT_READING_COUNT) {
             return 0;
         }
-        if (slot >= fingerprints.length) {
-            fingerprints = Arrays.copyOf(fingerprints, ShardLayout.computeCapacity(slot));
-        }
-        int knownCount = (int) fingerprints[slot] & COUNT_MASK;
-        int storedCount = computeFingerprint(chunk, knownCount) == fingerprints[slot] ? knownCount : 0;
+        long knownFingerprint = records.getLong(slot, fingerprintField);
+        int knownCount = (int) knownFingerprint & COUNT_MASK;
+        int storedCount = computeFingerprint(chunk, knownCount) == knownFingerprint ? knownCount : 0;
         if (storedCount < chunk.getReadingCount()) {
             ChunkView remainder = storedCount == 0 ? chunk : skipReadings(chunk, storedCount);
             // After a reply, the device's next chunk starts with the remainder.

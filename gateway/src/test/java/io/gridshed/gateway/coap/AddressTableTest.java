@@ -2,6 +2,7 @@ package io.gridshed.gateway.coap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridshed.gateway.shard.SlotRecords;
 import io.gridshed.gateway.socket.PeerAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,7 +12,7 @@ class AddressTableTest {
     private static final PeerAddress IPV6 = createAddress("2001:db8::ff:1", 65_535, PeerAddress.MAX_LOCAL_INDEX);
     private static final PeerAddress IPV4 = createAddress("203.0.113.200", 129, 3);
 
-    private final AddressTable table = new AddressTable();
+    private final AddressTable table = new AddressTable(new SlotRecords());
 
     @Test
     void keepsAddressesOfBothFamiliesWithTheirLocalIndexWhileGrowing() {

@@ -7,7 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeviceRateLimiterTest {
-    private final DeviceRateLimiter limiter = new DeviceRateLimiter(GatewaySettings.DEFAULTS, new GatewayCounters());
+    private final DeviceRateLimiter limiter =
+            new DeviceRateLimiter(GatewaySettings.DEFAULTS, new GatewayCounters(), new SlotRecords());
 
     @ParameterizedTest
     @ValueSource(longs = {0, Integer.MAX_VALUE - 100L, (1L << 32) - 700, 1L << 40})
