@@ -68,10 +68,6 @@ public final class GatewayShard implements Worker {
     private final AtomicReference<@Nullable RoaringBitmap> changedDevices = new AtomicReference<>();
     private final IntConsumer changeHandler = this::handleShadowChange;
     private RoaringBitmap appliedChanges = new RoaringBitmap();
-
-    /** Otherwise a request is served at once in either queue, and finding its priority would only cost cache misses. */
-    private volatile boolean areRequestsWaiting;
-
     private boolean isSaturated;
     private long nowMillis;
 
@@ -138,10 +134,7 @@ public final class GatewayShard implements Worker {
         if (isUrgentHandshake) {
             return handshakeQueue.getArrivals();
         }
-        return (areRequestsWaiting && unconfirmedCommands.mayHoldReplacedLease(deviceIndex)
-                        ? priorityQueue
-                        : requestQueue)
-                .getArrivals();
+        return (unconfirmedCommands.mayHoldReplacedLease(deviceIndex) ? priorityQueue : requestQueue).getArrivals();
     }
 
     @Override
@@ -155,9 +148,6 @@ public final class GatewayShard implements Worker {
         priorityQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
         updateSaturation();
-        if (areRequestsWaiting != (requestQueue.hasBacklog() || pushes.hasQueuedPushes())) {
-            areRequestsWaiting = requestQueue.hasBacklog() || pushes.hasQueuedPushes();
-        }
         recorder.readClock();
         recorder.publishDigestIfDue(nowMillis);
         if (!barriers.hasCaughtUp()) {

@@ -17,7 +17,6 @@ final class RequestQueue {
     /** By then the device has sent the request again, and the status in this copy is out of date. */
     static final int MAX_DELAY_MILLIS = Limits.REQUEST_LIFETIME_MILLIS;
 
-    private static final int MIN_BACKLOG_DELAY_MILLIS = 10;
     private static final int ARRIVAL_CAPACITY = 1 << 14;
 
     private final GatewayCounters counters;
@@ -51,10 +50,6 @@ final class RequestQueue {
 
     int getTaskCount() {
         return tasks.size();
-    }
-
-    boolean hasBacklog() {
-        return getOldestDelayMillis() >= MIN_BACKLOG_DELAY_MILLIS;
     }
 
     boolean isOverloaded() {

@@ -11,8 +11,7 @@ public final class AesBlockCipher {
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final AesEngine engine = AesEngine.createEngine();
-    private final byte[] inputBlock = new byte[BLOCK_LENGTH];
-    private final byte[] outputBlock = new byte[BLOCK_LENGTH];
+    private final long[] outputBlock = new long[2];
 
     public void setKey(long keyHigh, long keyLow) {
         engine.setKey(keyHigh, keyLow);
@@ -20,17 +19,15 @@ public final class AesBlockCipher {
 
     /** Encrypts one block. Read the result with {@link #getOutputHigh()} and {@link #getOutputLow()}. */
     public void encryptBlock(long high, long low) {
-        putLong(inputBlock, 0, high);
-        putLong(inputBlock, Long.BYTES, low);
-        encryptBlocks(inputBlock, BLOCK_LENGTH, outputBlock);
+        engine.encryptBlock(high, low, outputBlock);
     }
 
     public long getOutputHigh() {
-        return getLong(outputBlock, 0);
+        return outputBlock[0];
     }
 
     public long getOutputLow() {
-        return getLong(outputBlock, Long.BYTES);
+        return outputBlock[1];
     }
 
     /** Encrypts the whole blocks in {@code input[0..length)} independently. */

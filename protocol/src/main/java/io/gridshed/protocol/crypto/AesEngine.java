@@ -10,6 +10,9 @@ sealed interface AesEngine permits OpenSslAesEngine, JceAesEngine {
     /** The key is a pair of big-endian longs. */
     void setKey(long keyHigh, long keyLow);
 
+    /** Encrypts one block. It and {@code output} are pairs of big-endian longs. */
+    void encryptBlock(long high, long low, long[] output);
+
     /** Encrypts the whole blocks in {@code input[0..length)} independently. */
     void encryptBlocks(byte[] input, int length, byte[] output);
 }

@@ -8,6 +8,8 @@ import javax.crypto.spec.SecretKeySpec;
 final class JceAesEngine implements AesEngine {
     private final Cipher cipher;
     private final byte[] key = new byte[AesBlockCipher.BLOCK_LENGTH];
+    private final byte[] inputBlock = new byte[AesBlockCipher.BLOCK_LENGTH];
+    private final byte[] outputBlock = new byte[AesBlockCipher.BLOCK_LENGTH];
 
     @SuppressWarnings("InsecureCryptoUsage") // ECB is the bare block function, on which CCM is built.
     JceAesEngine() {
@@ -27,6 +29,15 @@ final class JceAesEngine implements AesEngine {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("AES refused a 128-bit key", e);
         }
+    }
+
+    @Override
+    public void encryptBlock(long high, long low, long[] output) {
+        AesBlockCipher.putLong(inputBlock, 0, high);
+        AesBlockCipher.putLong(inputBlock, Long.BYTES, low);
+        encryptBlocks(inputBlock, AesBlockCipher.BLOCK_LENGTH, outputBlock);
+        output[0] = AesBlockCipher.getLong(outputBlock, 0);
+        output[1] = AesBlockCipher.getLong(outputBlock, Long.BYTES);
     }
 
     @Override

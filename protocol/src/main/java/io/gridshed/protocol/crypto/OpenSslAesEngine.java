@@ -43,8 +43,7 @@ final class OpenSslAesEngine implements AesEngine {
     }
 
     /** The key or the blocks, followed by the output length of {@code EVP_EncryptUpdate}. */
-    private final ByteBuffer buffer =
-            Arena.ofAuto().allocate(BUFFER_LENGTH + Integer.BYTES, 64).asByteBuffer();
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_LENGTH + Integer.BYTES);
 
     private final long address = MemorySegment.ofBuffer(buffer).address();
     private final long contextPointer = createContext();
@@ -69,6 +68,14 @@ final class OpenSslAesEngine implements AesEngine {
         } finally {
             Reference.reachabilityFence(this);
         }
+    }
+
+    @Override
+    public void encryptBlock(long high, long low, long[] output) {
+        buffer.putLong(0, high).putLong(Long.BYTES, low);
+        encryptBuffer(BLOCK_LENGTH);
+        output[0] = buffer.getLong(0);
+        output[1] = buffer.getLong(Long.BYTES);
     }
 
     @Override
