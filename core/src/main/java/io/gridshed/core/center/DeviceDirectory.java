@@ -14,11 +14,14 @@ import io.gridshed.core.device.IdentifierColumn;
 import io.gridshed.core.device.IntColumn;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.device.OwnershipTable;
+import io.gridshed.core.device.PackedRecords;
+import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.SnapshotPart;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -258,17 +261,20 @@ public final class DeviceDirectory {
         return table.findOwnedDevices(index -> locationIndexes.getValue(index) == locationIndex);
     }
 
-    Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> devices) {
-        return table.prefetchRecords(devices);
+    void packRecord(int index, PackedRecords.Encoder encoder) {
+        encoder.addDevice(table, index);
     }
 
-    /** Adds a device that is not in the directory, and returns its index. */
-    int addDevice(DeviceRecord device, String region) {
-        int index = table.getDeviceIds().addId(device.getDeviceId());
-        updateAttributes(index, device);
-        setOwner(index, region);
-        table.publishDevices();
-        return index;
+    /** Adds those of {@code devices} that are not in the directory, and returns the others. */
+    List<DeviceRecord> addNewDevices(RecordColumns devices, String region, int minKeyGeneration) {
+        List<DeviceRecord> knownDevices = table.addNewDevices(devices, minKeyGeneration);
+        var values = new int[devices.size() - knownDevices.size()];
+        if (values.length > 0) {
+            Arrays.fill(values, addLocation(createOwnedLocation(region)));
+            locationIndexes.setValues(getDeviceCount(), values, values.length);
+            table.publishDevices();
+        }
+        return knownDevices;
     }
 
     /** Never lowers the key generation, so that an import checked before a rotation does not undo it. */
@@ -336,13 +342,15 @@ public final class DeviceDirectory {
                 .build();
     }
 
-    private void setLocation(int index, Location location) {
-        int locationIndex = locations.indexOf(location);
-        if (locationIndex < 0) {
-            locationIndex = locations.size();
+    private int addLocation(Location location) {
+        if (!locations.contains(location)) {
             locations.add(location);
         }
-        locationIndexes.setValue(index, locationIndex);
+        return locations.indexOf(location);
+    }
+
+    private void setLocation(int index, Location location) {
+        locationIndexes.setValue(index, addLocation(location));
         table.setValue(DeviceField.IS_OWNED, index, isRemoved(index) ? 0 : 1);
     }
 

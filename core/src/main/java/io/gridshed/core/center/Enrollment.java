@@ -10,9 +10,9 @@ import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceOwnership;
 import io.gridshed.core.center.proto.RotateKeys;
-import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.PackedRecords;
+import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.region.proto.DeviceRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,21 +58,8 @@ final class Enrollment {
         var outdatedInFormerRegions = new RoaringBitmap();
         List<String> skippedIds = new ArrayList<>();
         Map<Integer, DeviceRecord> earlierRecords = new HashMap<>();
-        Iterable<DeviceRecord> devices = Iterables.concat(
-                batch.getDevicesList(),
-                Iterables.concat(Lists.transform(batch.getPackedDevicesList(), PackedRecords::decodeRecords)));
-        for (DeviceRecord device : directory.prefetchRecords(devices)) {
+        for (DeviceRecord device : addNewDevices(batch, enrolled)) {
             int index = directory.findDeviceIndex(device.getDeviceId());
-            if (index == DeviceIdTable.NOT_FOUND) {
-                enrolled.add(addDevice(
-                        device.getKeyGeneration() < batch.getMinKeyGeneration()
-                                ? device.toBuilder()
-                                        .setKeyGeneration(batch.getMinKeyGeneration())
-                                        .build()
-                                : device,
-                        region));
-                continue;
-            }
             String finalRegion = directory.getFinalRegion(index);
             DeviceRecord earlier = directory.getRecord(index);
             DeviceRecord merged = retainFields(device, earlier, batch.getRetainedFieldsList());
@@ -158,10 +145,20 @@ final class Enrollment {
                 && device.getComfortMaximumTenths() <= device.getComfortMinimumTenths();
     }
 
-    int addDevice(DeviceRecord device, String region) {
-        int index = directory.addDevice(device, region);
-        coverage.coverNewDevice(device.getDeviceId(), index);
-        return index;
+    /** Adds the new devices of {@code batch} to the directory and to {@code enrolled}, and returns the other records. */
+    private List<DeviceRecord> addNewDevices(DeviceBatch batch, RoaringBitmap enrolled) {
+        int firstIndex = directory.getDeviceCount();
+        List<DeviceRecord> knownDevices = new ArrayList<>();
+        for (RecordColumns devices : Iterables.concat(
+                List.of(RecordColumns.copyOf(batch.getDevicesList())),
+                Lists.transform(batch.getPackedDevicesList(), PackedRecords::decodeRecords))) {
+            knownDevices.addAll(directory.addNewDevices(devices, batch.getRegion(), batch.getMinKeyGeneration()));
+        }
+        for (int index = firstIndex; index < directory.getDeviceCount(); index++) {
+            coverage.coverNewDevice(index);
+        }
+        enrolled.add((long) firstIndex, (long) directory.getDeviceCount());
+        return knownDevices;
     }
 
     /** A change of a record alters neither the restrictions that cover the device, nor an item committed before it. */

@@ -114,7 +114,7 @@ public final class RegistryMessages {
         if (item.hasEnrolledDevices()) {
             var enrollment = new PackedRecords.Encoder();
             for (int index : Bitmaps.decodeBitmap(item.getEnrolledDevices())) {
-                enrollment.addRecord(directory.getRecord(index));
+                directory.packRecord(index, enrollment);
             }
             Outbox.listCommittedRecords(item).forEach(record -> enrollment.addRecord(raiseKeyGeneration(record)));
             change.setEnrollPackedDevices(enrollment.toByteString());

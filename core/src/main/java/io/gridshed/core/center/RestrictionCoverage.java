@@ -219,10 +219,10 @@ final class RestrictionCoverage {
     }
 
     /** Covers a device that has just entered the directory with the restrictions that named it before. */
-    void coverNewDevice(String deviceId, int index) {
+    void coverNewDevice(int index) {
         if (!idsByUnenrolledDevice.isEmpty()) {
             idsByUnenrolledDevice
-                    .removeAll(deviceId)
+                    .removeAll(directory.getDeviceId(index))
                     .forEach(id -> devicesById
                             .computeIfAbsent(id, _ -> new RoaringBitmap())
                             .add(index));

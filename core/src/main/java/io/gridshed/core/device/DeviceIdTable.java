@@ -9,9 +9,9 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -31,6 +31,9 @@ public final class DeviceIdTable {
 
     /** The indexes of a smaller table are rebuilt in milliseconds. */
     static final int MIN_PARALLEL_COUNT = 100_000;
+
+    /** With many more, the first slots and their page translations are evicted before their use. */
+    private static final int PREFETCH_COUNT = 64;
 
     private static final int INDEX_MASK = (1 << 27) - 1;
 
@@ -60,7 +63,7 @@ public final class DeviceIdTable {
 
     private int movedCount;
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchSlots}. */
+    /** Keeps the compiler from removing the loads of {@link #loadSlots}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchedContents;
 
@@ -84,16 +87,7 @@ public final class DeviceIdTable {
         return findHashedIndex(bytes, offset, length, computeHash(bytes, offset, length));
     }
 
-    /** Loads the slots of {@code ids} into the processor's cache. These misses overlap, unlike those of separate lookups. */
-    void prefetchSlots(List<String> ids) {
-        var hashes = new int[ids.size()];
-        for (int position = 0; position < hashes.length; position++) {
-            byte[] bytes = ids.get(position).getBytes(UTF_8);
-            hashes[position] = computeHash(bytes, 0, bytes.length);
-        }
-        loadSlots(slots, hashes);
-    }
-
+    /** Loads slots into the processor's cache. These misses overlap, unlike those of separate lookups. */
     private void loadSlots(AtomicIntegerArray target, int[] hashes) {
         int contents = 0;
         for (int hash : hashes) {
@@ -149,15 +143,39 @@ public final class DeviceIdTable {
         byte[] bytes = id.getBytes(UTF_8);
         checkArgument(
                 bytes.length > 0 && bytes.length <= MAX_ID_BYTES, "id=%s must have 1 to %s bytes", id, MAX_ID_BYTES);
-        int hash = computeHash(bytes, 0, bytes.length);
-        int index = findHashedIndex(bytes, 0, bytes.length, hash);
+        return addHashedId(bytes, 0, bytes.length, computeHash(bytes, 0, bytes.length));
+    }
+
+    /** As {@link #addId}, for each of {@code ids}. An empty one gets {@link #NOT_FOUND}. */
+    int[] addIds(IdBuffer ids) {
+        byte[] bytes = ids.getBackingArray();
+        var indexes = new int[ids.getCount()];
+        var hashes = new int[Math.min(PREFETCH_COUNT, indexes.length)];
+        for (int first = 0; first < indexes.length; first += PREFETCH_COUNT) {
+            int end = Math.min(first + PREFETCH_COUNT, indexes.length);
+            for (int position = first; position < end; position++) {
+                hashes[position - first] = computeHash(bytes, ids.getOffset(position), ids.getByteCount(position));
+            }
+            loadSlots(slots, hashes);
+            for (int position = first; position < end; position++) {
+                int length = ids.getByteCount(position);
+                indexes[position] = length == 0
+                        ? NOT_FOUND
+                        : addHashedId(bytes, ids.getOffset(position), length, hashes[position - first]);
+            }
+        }
+        return indexes;
+    }
+
+    private int addHashedId(byte[] bytes, int offset, int length, int hash) {
+        int index = findHashedIndex(bytes, offset, length, hash);
         if (index != NOT_FOUND) {
             return index;
         }
         index = count;
         checkState(index < INDEX_MASK, "The table is full at count=%s", index);
         growSlots();
-        addresses.setValue(index, storeBytes(bytes));
+        addresses.setValue(index, storeBytes(bytes, offset, length));
         count = index + 1;
         insertIndex(slots, index, hash);
         return index;
@@ -179,15 +197,19 @@ public final class DeviceIdTable {
         checkArgument(image.size() <= PAGE_BYTES, "No page of identifiers has sizeBytes=%s", image.size());
         byte[] page = appendPage();
         image.copyTo(page, 0);
-        int index = count;
+        var pageAddresses = new IntArrayList(image.size() / Long.BYTES);
         int start = 0;
         for (; start < image.size() && page[start] != 0; start += 1 + page[start]) {
             checkArgument(
-                    page[start] > 0 && start + page[start] < image.size(), "Invalid identifier at index=%s", index);
-            addresses.setValue(index++, nextAddress + start);
+                    page[start] > 0 && start + page[start] < image.size(),
+                    "Invalid identifier at index=%s",
+                    count + pageAddresses.size());
+            pageAddresses.add(nextAddress + start);
         }
         nextAddress += start;
-        count = index;
+        addresses.setValues(count, pageAddresses.elements(), pageAddresses.size());
+        int newCount = count + pageAddresses.size();
+        count = newCount;
     }
 
     private byte[] appendPage() {
@@ -197,17 +219,17 @@ public final class DeviceIdTable {
         return page;
     }
 
-    private int storeBytes(byte[] bytes) {
+    private int storeBytes(byte[] bytes, int offset, int length) {
         int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
-        if (allocatedBytes - nextAddress <= bytes.length) {
+        if (allocatedBytes - nextAddress <= length) {
             appendPage();
         }
         int address = nextAddress;
         byte[] page = pages[address >>> PAGE_SHIFT];
         int start = address & (PAGE_BYTES - 1);
-        page[start] = (byte) bytes.length;
-        System.arraycopy(bytes, 0, page, start + 1, bytes.length);
-        nextAddress += 1 + bytes.length;
+        page[start] = (byte) length;
+        System.arraycopy(bytes, offset, page, start + 1, length);
+        nextAddress += 1 + length;
         return address;
     }
 

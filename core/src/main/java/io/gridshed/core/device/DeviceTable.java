@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.gridshed.core.region.proto.ColumnPage;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -39,9 +37,6 @@ public final class DeviceTable {
     public static final int EXACT_DEVICE_ID = 1;
 
     public static final int EXACT_HOME_ID = 2;
-
-    /** With many more, the first slots and their page translations are evicted before their use. */
-    private static final int PREFETCH_COUNT = 64;
 
     private final DeviceIdTable deviceIds = new DeviceIdTable();
     private final DeviceIdTable homeIds = new DeviceIdTable();
@@ -230,13 +225,42 @@ public final class DeviceTable {
         return writer.get();
     }
 
-    /** Iterates over {@code records}, and loads the slots of the next few devices and homes ahead of their lookups. */
-    public Iterable<DeviceRecord> prefetchRecords(Iterable<DeviceRecord> records) {
-        return Iterables.concat(Iterables.transform(Iterables.partition(records, PREFETCH_COUNT), group -> {
-            deviceIds.prefetchSlots(Lists.transform(group, DeviceRecord::getDeviceId));
-            homeIds.prefetchSlots(Lists.transform(group, DeviceRecord::getHomeId));
-            return group;
-        }));
+    /** Adds the new devices of {@code records} as owned, without publishing them, and returns the other records. */
+    public List<DeviceRecord> addNewDevices(RecordColumns records, int minKeyGeneration) {
+        int firstIndex = deviceIds.getCount();
+        int[] indexes = deviceIds.addIds(records.deviceIds);
+        var positions = new int[deviceIds.getCount() - firstIndex];
+        List<DeviceRecord> knownRecords = new ArrayList<>();
+        for (int position = 0, newCount = 0; position < indexes.length; position++) {
+            if (indexes[position] == firstIndex + newCount) {
+                positions[newCount++] = position;
+            } else {
+                knownRecords.add(records.get(position));
+            }
+        }
+        if (positions.length > 0) {
+            int[] homeIndexes = homeIds.addIds(records.homeIds);
+            int[] nameIndexes = labels.addIds(records.labels);
+            var values = new int[positions.length];
+            Arrays.setAll(values, offset -> homeIndexes[positions[offset]] + 1);
+            appendValues(DeviceField.HOME, firstIndex, values);
+            for (int field = 0; field < RecordColumns.VALUE_COUNT; field++) {
+                records.copyColumn(field, positions, nameIndexes, minKeyGeneration, values);
+                appendValues(RecordColumns.FIELDS.get(field), firstIndex, values);
+            }
+            Arrays.fill(values, 1);
+            appendValues(DeviceField.IS_OWNED, firstIndex, values);
+            homeIndex.addDevices(columns[DeviceField.HOME.ordinal()], firstIndex, deviceIds.getCount());
+        }
+        return knownRecords;
+    }
+
+    private void appendValues(DeviceField field, int firstIndex, int[] values) {
+        columns[field.ordinal()].setValues(firstIndex, values, values.length);
+        LabelIndex labelIndex = labelIndexes.get(field);
+        if (labelIndex != null) {
+            labelIndex.addDevices(firstIndex, values, values.length);
+        }
     }
 
     /** Writes the record's fields. The key generation is only raised, and a known meter range stays known. */
@@ -333,7 +357,7 @@ public final class DeviceTable {
     /** Stored indexes would more than double the snapshot, and take longer to read from a cold disk. */
     private void rebuildIndexes() {
         List<Runnable> tasks = new ArrayList<>();
-        tasks.add(() -> homeIndex.addColumn(columns[DeviceField.HOME.ordinal()], publishedCount));
+        tasks.add(() -> homeIndex.addDevices(columns[DeviceField.HOME.ordinal()], 0, publishedCount));
         labelIndexes.forEach(
                 (field, labelIndex) -> tasks.add(() -> labelIndex.addColumn(columns[field.ordinal()], publishedCount)));
         idTables.forEach(table -> tasks.add(table::rebuildSlots));

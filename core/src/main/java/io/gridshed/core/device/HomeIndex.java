@@ -31,9 +31,9 @@ final class HomeIndex {
         addDevice(deviceIndex, newHome);
     }
 
-    /** Fills an empty index from the first {@code deviceCount} values of {@code homes}. */
-    synchronized void addColumn(IntColumn homes, int deviceCount) {
-        for (int deviceIndex = 0; deviceIndex < deviceCount; deviceIndex++) {
+    /** Adds a range of devices that have had no home. */
+    synchronized void addDevices(IntColumn homes, int firstIndex, int endIndex) {
+        for (int deviceIndex = firstIndex; deviceIndex < endIndex; deviceIndex++) {
             addDevice(deviceIndex, homes.getValue(deviceIndex));
         }
     }

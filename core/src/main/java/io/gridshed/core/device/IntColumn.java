@@ -65,6 +65,45 @@ public final class IntColumn {
         }
     }
 
+    /** Sets {@code count} elements from {@code firstIndex} on. Other threads may use them only after a later volatile write. */
+    public void setValues(int firstIndex, int[] values, int count) {
+        for (int start = 0; start < count; ) {
+            int end = Math.min(count, start + PAGE_SIZE - ((firstIndex + start) & (PAGE_SIZE - 1)));
+            setPageValues(firstIndex + start, values, start, end);
+            start = end;
+        }
+    }
+
+    private void setPageValues(int firstIndex, int[] values, int start, int end) {
+        int bits = 0;
+        for (int position = start; position < end; position++) {
+            bits |= values[position];
+        }
+        int pageIndex = firstIndex >>> PAGE_SHIFT;
+        if (bits == 0 && (pageIndex >= pages.length || pages[pageIndex].equals(ZERO_PAGE))) {
+            return;
+        }
+        if (!writablePages.get(pageIndex) || getValueBytes(bits) > getElementBytes(pages[pageIndex])) {
+            copyPage(pageIndex, getValueBytes(bits));
+        }
+        int shift = (firstIndex & (PAGE_SIZE - 1)) - start;
+        Object page = pages[pageIndex];
+        if (page instanceof byte[] bytes) {
+            for (int position = start; position < end; position++) {
+                bytes[position + shift] = (byte) values[position];
+            }
+        } else if (page instanceof char[] chars) {
+            for (int position = start; position < end; position++) {
+                chars[position + shift] = (char) values[position];
+            }
+        } else {
+            System.arraycopy(values, start, page, start + shift, end - start);
+        }
+        if (end + shift == PAGE_SIZE) {
+            shareEqualPage(pageIndex);
+        }
+    }
+
     /** Returns a new bitmap of the {@code indexes} whose value is 0, or of the others. */
     public RoaringBitmap filterIndexes(RoaringBitmap indexes, boolean isZero) {
         var passed = new RoaringBitmap();

@@ -1,16 +1,16 @@
 package io.gridshed.core.device;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /** The devices that have each value of one column, so that a narrow scope needs no scan. Thread-safe. */
 final class LabelIndex {
-    private final Int2ObjectMap<DeviceSet> devicesByValue = new Int2ObjectOpenHashMap<>();
+    private @Nullable DeviceSet[] devicesByValue = {};
 
     private final RoaringBitmap labelledDevices = new RoaringBitmap();
 
@@ -21,7 +21,9 @@ final class LabelIndex {
         private int additionCount;
 
         void addDevice(int deviceIndex) {
-            additions = IntArrays.grow(additions, additionCount + 1);
+            if (additionCount == additions.length) {
+                additions = Arrays.copyOf(additions, additionCount + additionCount / 2 + 4);
+            }
             additions[additionCount++] = deviceIndex;
         }
 
@@ -43,6 +45,19 @@ final class LabelIndex {
             getDevices(newValue).addDevice(deviceIndex);
             labelledDevices.add(deviceIndex);
         }
+    }
+
+    /** Adds the {@code count} devices from {@code firstIndex} on, which have had no label. */
+    synchronized void addDevices(int firstIndex, int[] values, int count) {
+        var labelled = new int[count];
+        int labelledCount = 0;
+        for (int position = 0; position < count; position++) {
+            if (values[position] != 0) {
+                getDevices(values[position]).addDevice(firstIndex + position);
+                labelled[labelledCount++] = firstIndex + position;
+            }
+        }
+        labelledDevices.addN(labelled, 0, labelledCount);
     }
 
     /** Fills an empty index from the first {@code deviceCount} values of {@code column}. */
@@ -87,6 +102,14 @@ final class LabelIndex {
     }
 
     private DeviceSet getDevices(int value) {
-        return devicesByValue.computeIfAbsent(value, (int _) -> new DeviceSet());
+        if (value >= devicesByValue.length) {
+            devicesByValue = Arrays.copyOf(devicesByValue, 2 * value + 1);
+        }
+        DeviceSet devices = devicesByValue[value];
+        if (devices == null) {
+            devices = new DeviceSet();
+            devicesByValue[value] = devices;
+        }
+        return devices;
     }
 }

@@ -1,11 +1,33 @@
 package io.gridshed.core.device;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkElementIndex;
+import static io.gridshed.core.device.RecordColumns.COMFORT_MAXIMUM;
+import static io.gridshed.core.device.RecordColumns.COMFORT_MINIMUM;
+import static io.gridshed.core.device.RecordColumns.CONNECTOR;
+import static io.gridshed.core.device.RecordColumns.DEVICE_TYPE;
+import static io.gridshed.core.device.RecordColumns.EXACT_ID_MASK;
+import static io.gridshed.core.device.RecordColumns.EXPIRY_ENFORCER;
+import static io.gridshed.core.device.RecordColumns.FEEDER;
+import static io.gridshed.core.device.RecordColumns.IS_METER_RANGE_KNOWN;
+import static io.gridshed.core.device.RecordColumns.KEY_GENERATION;
+import static io.gridshed.core.device.RecordColumns.METERING_KIND;
+import static io.gridshed.core.device.RecordColumns.METER_EXPORT_LIMIT;
+import static io.gridshed.core.device.RecordColumns.METER_IMPORT_LIMIT;
+import static io.gridshed.core.device.RecordColumns.PROGRAM;
+import static io.gridshed.core.device.RecordColumns.RATED_WATTS;
+import static io.gridshed.core.device.RecordColumns.REFRESH_SECONDS;
+import static io.gridshed.core.device.RecordColumns.SUBSTATION;
+import static io.gridshed.core.device.RecordColumns.VALUE_COUNT;
+import static io.gridshed.core.device.RecordColumns.VENDOR_GROUP;
+import static io.gridshed.core.device.RecordColumns.isLabel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.protocol.message.ComfortLimit;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,26 +45,6 @@ import java.util.Map;
  * is followed by its text, encoded as an identifier. Label 0 is the empty string.
  */
 public final class PackedRecords {
-    // The values that change most often come first, so that most masks take one byte.
-    private static final int DEVICE_TYPE = 0;
-    private static final int RATED_WATTS = 1;
-    private static final int METER_IMPORT_LIMIT = 2;
-    private static final int METERING_KIND = 3;
-    private static final int SUBSTATION = 4;
-    private static final int FEEDER = 5;
-    private static final int PROGRAM = 6;
-    private static final int REFRESH_SECONDS = 7;
-    private static final int METER_EXPORT_LIMIT = 8;
-    private static final int COMFORT_MINIMUM = 9;
-    private static final int COMFORT_MAXIMUM = 10;
-    private static final int KEY_GENERATION = 11;
-    private static final int IS_METER_RANGE_KNOWN = 12;
-    private static final int EXACT_ID_MASK = 13;
-    private static final int CONNECTOR = 14;
-    private static final int VENDOR_GROUP = 15;
-    private static final int EXPIRY_ENFORCER = 16;
-    private static final int VALUE_COUNT = 17;
-
     /** The varints of the mask and the values, and seven identifiers. */
     private static final int MAX_RECORD_BYTES = (1 + VALUE_COUNT) * 5 + 7 * (2 + DeviceIdTable.MAX_ID_BYTES);
 
@@ -51,20 +53,18 @@ public final class PackedRecords {
     /** Packs one list. Not thread-safe. */
     public static final class Encoder {
         private ByteBuffer output = ByteBuffer.allocate(MAX_RECORD_BYTES);
-        private final Map<String, Integer> labelPositions = new HashMap<>(Map.of("", 0));
+        private final Map<String, Integer> labelPositions = new HashMap<>();
         private final List<String> labels = new ArrayList<>(List.of(""));
         private final int[] values = new int[VALUE_COUNT];
         private final PrefixCodec deviceIds = new PrefixCodec();
         private final PrefixCodec homeIds = new PrefixCodec();
         private final PrefixCodec labelTexts = new PrefixCodec();
+        private final Int2IntOpenHashMap labelPositionsByValue = new Int2IntOpenHashMap();
+        private int writtenLabelCount = 1;
         private int recordCount;
 
         /** Each identifier of {@code record} must have at most {@link DeviceIdTable#MAX_ID_BYTES} bytes. */
         public void addRecord(DeviceRecord record) {
-            if (output.remaining() < MAX_RECORD_BYTES) {
-                output = ByteBuffer.allocate(2 * output.capacity()).put(output.flip());
-            }
-            int writtenLabelCount = labels.size();
             int mask = setValue(DEVICE_TYPE, record.getDeviceType())
                     | setValue(RATED_WATTS, record.getRatedWatts())
                     | setValue(METER_IMPORT_LIMIT, record.getMeterImportLimitWatts())
@@ -82,16 +82,49 @@ public final class PackedRecords {
                     | setValue(CONNECTOR, addLabel(record.getConnector()))
                     | setValue(VENDOR_GROUP, addLabel(record.getVendorGroup()))
                     | setValue(EXPIRY_ENFORCER, record.getExpiryEnforcer());
-            writeVarint(output, mask);
-            for (; mask != 0; mask &= mask - 1) {
+            writeRecord(
+                    mask,
+                    record.getDeviceId().getBytes(UTF_8),
+                    record.getHomeId().getBytes(UTF_8));
+        }
+
+        /** Adds the record of a device without creating it. All calls must pass the same {@code table}. */
+        public void addDevice(DeviceTable table, int deviceIndex) {
+            int mask = 0;
+            for (int field = 0; field < VALUE_COUNT; field++) {
+                DeviceField column = RecordColumns.FIELDS.get(field);
+                int value = table.getValue(column, deviceIndex);
+                if (value != 0 && isLabel(field)) {
+                    value = addLabel(table.getNameTable(column), value);
+                } else if (value != 0 && column == DeviceField.COMFORT_LIMIT) {
+                    ComfortLimit limit = ComfortLimit.fromPackedInt(value);
+                    value = field == COMFORT_MINIMUM ? limit.minimumTenths() : limit.maximumTenths();
+                }
+                mask |= setValue(field, value);
+            }
+            int home = table.getValue(DeviceField.HOME, deviceIndex);
+            writeRecord(
+                    mask,
+                    table.getDeviceIds().getIdBytes(deviceIndex),
+                    home == 0
+                            ? new byte[0]
+                            : table.getNameTable(DeviceField.HOME).getIdBytes(home - 1));
+        }
+
+        private void writeRecord(int changeMask, byte[] deviceId, byte[] homeId) {
+            if (output.remaining() < MAX_RECORD_BYTES) {
+                output = ByteBuffer.allocate(2 * output.capacity()).put(output.flip());
+            }
+            writeVarint(output, changeMask);
+            for (int mask = changeMask; mask != 0; mask &= mask - 1) {
                 int field = Integer.numberOfTrailingZeros(mask);
                 writeVarint(output, values[field]);
                 if (isLabel(field) && values[field] == writtenLabelCount) {
-                    labelTexts.writeId(output, labels.get(writtenLabelCount++));
+                    labelTexts.writeId(output, labels.get(writtenLabelCount++).getBytes(UTF_8));
                 }
             }
-            deviceIds.writeId(output, record.getDeviceId());
-            homeIds.writeId(output, record.getHomeId());
+            deviceIds.writeId(output, deviceId);
+            homeIds.writeId(output, homeId);
             recordCount++;
         }
 
@@ -110,7 +143,19 @@ public final class PackedRecords {
             return bit;
         }
 
+        private int addLabel(DeviceIdTable names, int value) {
+            int position = labelPositionsByValue.get(value);
+            if (position == 0) {
+                position = addLabel(names.getId(value - 1));
+                labelPositionsByValue.put(value, position);
+            }
+            return position;
+        }
+
         private int addLabel(String label) {
+            if (label.isEmpty()) {
+                return 0;
+            }
             Integer position = labelPositions.get(label);
             if (position == null) {
                 position = labels.size();
@@ -121,63 +166,37 @@ public final class PackedRecords {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} if {@code packed} is malformed. Equal labels are the same object. */
-    public static List<DeviceRecord> decodeRecords(ByteString packed) {
+    /** Throws {@link IllegalArgumentException} if {@code packed} is malformed. */
+    public static RecordColumns decodeRecords(ByteString packed) {
         CodedInputStream input = packed.newCodedInput();
-        List<DeviceRecord> records = new ArrayList<>();
-        List<String> labels = new ArrayList<>(List.of(""));
+        var records = new RecordColumns();
         var values = new int[VALUE_COUNT];
         var deviceIds = new PrefixCodec();
         var homeIds = new PrefixCodec();
         var labelTexts = new PrefixCodec();
         try {
             while (!input.isAtEnd()) {
-                readValues(input, values, labels, labelTexts);
-                records.add(createRecord(deviceIds.readId(input), homeIds.readId(input), values, labels));
+                readValues(input, values, records.labels, labelTexts);
+                records.addValues(values);
+                deviceIds.readId(input, records.deviceIds);
+                homeIds.readId(input, records.homeIds);
             }
         } catch (IOException | IndexOutOfBoundsException e) {
-            throw new IllegalArgumentException("The packed record at position=" + records.size() + " is malformed", e);
+            throw new IllegalArgumentException(
+                    "The packed record at position=" + records.homeIds.getCount() + " is malformed", e);
         }
         return records;
     }
 
-    private static void readValues(CodedInputStream input, int[] values, List<String> labels, PrefixCodec labelTexts)
+    private static void readValues(CodedInputStream input, int[] values, IdBuffer labels, PrefixCodec labelTexts)
             throws IOException {
         for (int mask = input.readRawVarint32(); mask != 0; mask &= mask - 1) {
             int field = Integer.numberOfTrailingZeros(mask);
             values[field] = input.readRawVarint32();
-            if (isLabel(field) && values[field] == labels.size()) {
-                labels.add(labelTexts.readId(input));
+            if (isLabel(field) && checkElementIndex(values[field], labels.getCount() + 1) == labels.getCount()) {
+                labelTexts.readId(input, labels);
             }
         }
-    }
-
-    private static DeviceRecord createRecord(String deviceId, String homeId, int[] values, List<String> labels) {
-        return DeviceRecord.newBuilder()
-                .setDeviceId(deviceId)
-                .setHomeId(homeId)
-                .setDeviceType(values[DEVICE_TYPE])
-                .setRatedWatts(values[RATED_WATTS])
-                .setMeterImportLimitWatts(values[METER_IMPORT_LIMIT])
-                .setMeteringKind(values[METERING_KIND])
-                .setSubstation(labels.get(values[SUBSTATION]))
-                .setFeeder(labels.get(values[FEEDER]))
-                .setProgram(labels.get(values[PROGRAM]))
-                .setRefreshSeconds(values[REFRESH_SECONDS])
-                .setMeterExportLimitWatts(values[METER_EXPORT_LIMIT])
-                .setComfortMinimumTenths(values[COMFORT_MINIMUM])
-                .setComfortMaximumTenths(values[COMFORT_MAXIMUM])
-                .setExactIdMask(values[EXACT_ID_MASK])
-                .setConnector(labels.get(values[CONNECTOR]))
-                .setVendorGroup(labels.get(values[VENDOR_GROUP]))
-                .setExpiryEnforcer(values[EXPIRY_ENFORCER])
-                .setKeyGeneration(values[KEY_GENERATION])
-                .setIsMeterRangeKnown(values[IS_METER_RANGE_KNOWN] != 0)
-                .build();
-    }
-
-    private static boolean isLabel(int field) {
-        return (field >= SUBSTATION && field <= PROGRAM) || field == CONNECTOR || field == VENDOR_GROUP;
     }
 
     private static void writeVarint(ByteBuffer output, int value) {
@@ -193,9 +212,12 @@ public final class PackedRecords {
         private final byte[] previous = new byte[DeviceIdTable.MAX_ID_BYTES];
         private int previousLength;
 
-        void writeId(ByteBuffer output, String id) {
-            byte[] bytes = id.getBytes(UTF_8);
-            checkArgument(bytes.length <= previous.length, "id=%s exceeds %s bytes", id, previous.length);
+        void writeId(ByteBuffer output, byte[] bytes) {
+            checkArgument(
+                    bytes.length <= previous.length,
+                    "An identifier of length=%s exceeds %s bytes",
+                    bytes.length,
+                    previous.length);
             int mismatch = Arrays.mismatch(previous, 0, previousLength, bytes, 0, bytes.length);
             int prefixLength = mismatch < 0 ? bytes.length : mismatch;
             output.put((byte) prefixLength);
@@ -207,13 +229,13 @@ public final class PackedRecords {
             previousLength = bytes.length;
         }
 
-        String readId(CodedInputStream input) throws IOException {
+        void readId(CodedInputStream input, IdBuffer ids) throws IOException {
             int prefixLength = input.readRawByte();
             int length = prefixLength + input.readRawByte();
             for (int position = prefixLength; position < length; position++) {
                 previous[position] = input.readRawByte();
             }
-            return new String(previous, 0, length, UTF_8);
+            ids.addBytes(previous, 0, length);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.DeviceField;
+import io.gridshed.core.device.RecordColumns;
 import io.gridshed.core.region.proto.AssignmentCause;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.DeviceRecord;
@@ -31,14 +31,16 @@ final class EnrollmentApplier {
         Map<Integer, DeviceRecord> updates = new LinkedHashMap<>();
         var joinedProgram = new RoaringBitmap();
         var reassigned = new RoaringBitmap();
-        for (DeviceRecord record : data.devices.prefetchRecords(records)) {
-            int previousCount = data.devices.getDeviceIds().getCount();
-            int deviceIndex = data.devices.getDeviceIds().addId(record.getDeviceId());
-            if (deviceIndex == previousCount) {
-                data.devices.setRecord(deviceIndex, record);
-                data.devices.setValue(DeviceField.IS_OWNED, deviceIndex, 1);
-                data.shadows.setShadow(deviceIndex, enrollment);
-            } else if (!data.registry.isOwned(deviceIndex)) {
+        List<DeviceRecord> knownRecords =
+                data.devices.addNewDevices(RecordColumns.copyOf(records), /* minKeyGeneration= */ 0);
+        int deviceCount = data.devices.getDeviceIds().getCount();
+        for (int deviceIndex = firstNewIndex; deviceIndex < deviceCount; deviceIndex++) {
+            data.shadows.setShadow(deviceIndex, enrollment);
+        }
+        new RestrictionApplier(data, context).resetLocalOptOuts(knownRecords);
+        for (DeviceRecord record : knownRecords) {
+            int deviceIndex = data.devices.getDeviceIds().findIndex(record.getDeviceId());
+            if (!data.registry.isOwned(deviceIndex)) {
                 result.addSkippedDeviceIds(record.getDeviceId());
             } else {
                 DeviceRecord stored = data.registry.getDeviceRecord(deviceIndex);
@@ -57,7 +59,6 @@ final class EnrollmentApplier {
         data.events.releaseFromAllEvents(reassigned, AssignmentCause.ASSIGNMENT_CAUSE_REGISTRY_CHANGE, context);
         updates.forEach(recordWriter::setRecord);
         data.programs.recountMembers(joinedProgram);
-        int deviceCount = data.devices.getDeviceIds().getCount();
         reassigned.add((long) firstNewIndex, (long) deviceCount);
         data.restrictions.coverDevices(reassigned, data.registry);
         data.devices.publishDevices();

@@ -173,8 +173,12 @@ public final class RegionInputs {
         checkRange("center_sequence", change.getCenterSequence(), 1, Long.MAX_VALUE);
         switch (change.getChangeCase()) {
             case SET_EPOCH -> checkId("cell_id", change.getSetEpoch().getCellId());
-            case ENROLL_DEVICES, ENROLL_PACKED_DEVICES ->
-                listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
+            case ENROLL_DEVICES -> listEnrolledDevices(change).forEach(RegionInputs::checkDeviceRecord);
+            // The decoder limits the length of every identifier.
+            case ENROLL_PACKED_DEVICES ->
+                PackedRecords.decodeRecords(change.getEnrollPackedDevices())
+                        .streamExtremeRecords()
+                        .forEach(RegionInputs::checkDeviceRecord);
             case ADOPT_DEVICES -> change.getAdoptDevices().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case ADOPTION_PART -> change.getAdoptionPart().getRecordsList().forEach(RegionInputs::checkTransferRecord);
             case RESTORE_DEPARTURES ->

@@ -80,11 +80,12 @@ final class RegistryChangeApplier {
             case FINISH_REBUILD -> finishRebuild(change.getFinishRebuild());
             case ENROLL_DEVICES, ENROLL_PACKED_DEVICES -> {
                 List<DeviceRecord> devices = RegionInputs.listEnrolledDevices(change);
-                new RestrictionApplier(data, context).resetLocalOptOuts(devices);
-                result.mergeFrom(
-                        data.getHeader().getIsRestored()
-                                ? new RestoreApplier(data, context).confirmDevices(devices)
-                                : new EnrollmentApplier(data, context).enrollDevices(devices));
+                if (data.getHeader().getIsRestored()) {
+                    new RestrictionApplier(data, context).resetLocalOptOuts(devices);
+                    result.mergeFrom(new RestoreApplier(data, context).confirmDevices(devices));
+                } else {
+                    result.mergeFrom(new EnrollmentApplier(data, context).enrollDevices(devices));
+                }
             }
             case RELEASE_DEVICES -> ownership.releaseOwnership(change.getReleaseDevices(), result);
             case ADOPT_DEVICES -> result.mergeFrom(adoptDevices(change.getAdoptDevices()));
