@@ -417,7 +417,9 @@ public final class CenterState {
                         earliestMillis);
             case REMOVE_RESTRICTION_ID -> restrictions.removeRestriction(requestId, request.getRemoveRestrictionId());
             case RELEASE_DEVICES -> transfers.releaseDevices(requestId, request.getReleaseDevices());
-            case ROTATE_KEYS -> enrollment.rotateKeys(requestId, request.getRotateKeys());
+            case ROTATE_KEYS ->
+                new KeyRotation(directory, outbox, transfers, formerRegions)
+                        .rotateKeys(requestId, request.getRotateKeys());
             case IMPORT_WEATHER -> policies.sendWeather(requestId, request.getImportWeather());
             case PUT_PROGRAM -> policies.defineProgram(requestId, request.getPutProgram());
             case UPDATE_PROGRAM -> policies.updateProgram(requestId, request.getUpdateProgram());

@@ -5,11 +5,9 @@ import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.DeviceBatch;
 import io.gridshed.core.center.proto.DeviceOwnership;
-import io.gridshed.core.center.proto.RotateKeys;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.device.PackedRecords;
 import io.gridshed.core.device.RecordColumns;
@@ -18,10 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Enrolls and updates devices, and rotates their keys. */
+/** Enrolls and updates devices. */
 final class Enrollment {
     /** The fields whose unit or meaning depends on the device's type. */
     private static final ImmutableSet<Integer> LIMIT_FIELD_NUMBERS = ImmutableSet.of(
@@ -97,30 +94,6 @@ final class Enrollment {
                 : Decisions.refuseAsConflict(
                         "During the import, another request gave these devices another region or a conflicting limit: "
                                 + Decisions.listIds(skippedIds));
-    }
-
-    Decision rotateKeys(String requestId, RotateKeys request) {
-        List<String> deviceIds = request.getDeviceIdsList();
-        Optional<Decision> refusal = transfers.checkOwned(deviceIds);
-        if (refusal.isPresent()) {
-            return refusal.get();
-        }
-        Map<String, List<String>> idsByRegion = transfers.groupByRegion(deviceIds);
-        idsByRegion.forEach((region, regionIds) -> {
-            RoaringBitmap indexes = directory.findDevices(regionIds);
-            int regionIndex = request.getRegionsList().indexOf(region);
-            for (int index : indexes) {
-                int nextGeneration = (directory.getKeyGeneration(index) / MAX_REGION_COUNT + 1) * MAX_REGION_COUNT;
-                directory.incrementKeyGeneration(
-                        index,
-                        regionIndex < 0
-                                ? request.getMinKeyGeneration()
-                                : Math.max(request.getMinKeyGeneration(), nextGeneration) + regionIndex);
-            }
-            outbox.addEnrollment(region, requestId, indexes);
-        });
-        return Decisions.acceptForRegions(Sets.union(
-                idsByRegion.keySet(), formerRegions.updateFormerRegions(requestId, directory.findDevices(deviceIds))));
     }
 
     private static DeviceRecord retainFields(DeviceRecord imported, DeviceRecord enrolled, List<Integer> fieldNumbers) {

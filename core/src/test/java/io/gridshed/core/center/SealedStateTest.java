@@ -14,6 +14,7 @@ import io.gridshed.core.center.proto.EventsFinished;
 import io.gridshed.core.center.proto.OpenAdrObject;
 import io.gridshed.core.center.proto.OperatorRequest;
 import io.gridshed.core.center.proto.PolledOrigin;
+import io.gridshed.core.center.proto.RebalanceShares;
 import io.gridshed.core.center.proto.RequestBatch;
 import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.core.region.proto.RestrictionKind;
@@ -121,6 +122,11 @@ class SealedStateTest {
     @Test
     void aCancelShowsNoScheduledHardEndOfARegionThatFinishedEarly() {
         createEvent("E1", "first");
+        center.applyEntry(CenterEntry.newBuilder()
+                .setRebalanceShares(RebalanceShares.newBuilder()
+                        .setEventId("E1")
+                        .setBaseRevision(1)
+                        .putShareWatts("north", 900)));
         center.deliverEvents("north");
         long finishMillis = center.nowMillis + 1000;
         center.applyEntry(CenterEntry.newBuilder()

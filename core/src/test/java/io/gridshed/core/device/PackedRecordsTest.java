@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.protobuf.ByteString;
 import io.gridshed.core.region.proto.DeviceRecord;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +26,44 @@ class PackedRecordsTest {
                 Stream.generate(() -> createRandomRecord(random)).limit(2000).toList();
 
         assertThat(PackedRecords.decodeRecords(encodeRecords(records))).isEqualTo(records);
+    }
+
+    @Test
+    void aTableAppendsAndPacksEveryFieldOfTheNewDevices() {
+        var random = new Random(2);
+        var table = new DeviceTable();
+        Map<String, DeviceRecord> expected = new LinkedHashMap<>();
+        for (int recordCount : List.of(0, 1, 20_000, 20_000)) {
+            List<DeviceRecord> records = Stream.generate(() -> createRandomRecord(random).toBuilder()
+                            .setDeviceId("d" + random.nextInt(100_000))
+                            .setComfortMinimumTenths(random.nextInt(500))
+                            .setComfortMaximumTenths(random.nextInt(1000))
+                            .build())
+                    .limit(recordCount)
+                    .toList();
+            List<DeviceRecord> expectedKnown = records.stream()
+                    .filter(record -> expected.putIfAbsent(record.getDeviceId(), record) != null)
+                    .toList();
+
+            assertThat(table.addNewDevices(RecordColumns.copyOf(records), 0)).isEqualTo(expectedKnown);
+        }
+        table.publishDevices();
+        var encoder = new PackedRecords.Encoder();
+        IntStream.range(0, expected.size()).forEach(index -> encoder.addDevice(table, index));
+        var registry = new DeviceTableView(() -> table);
+
+        assertThat(IntStream.range(0, expected.size())
+                        .mapToObj(registry::getDeviceRecord)
+                        .toList())
+                .isEqualTo(List.copyOf(expected.values()))
+                .isEqualTo(PackedRecords.decodeRecords(encoder.toByteString()));
+        for (DeviceField field : List.of(DeviceField.HOME, DeviceField.FEEDER)) {
+            assertThat(table.findDevicesByName(field, List.of("d1")).toArray())
+                    .isNotEmpty()
+                    .isEqualTo(table.findOwnedDevices(
+                                    index -> table.getName(field, index).equals("d1"))
+                            .toArray());
+        }
     }
 
     @Test

@@ -1,0 +1,38 @@
+package io.gridshed.core.center;
+
+import static io.gridshed.protocol.credential.DeviceKeyDeriver.MAX_REGION_COUNT;
+
+import com.google.common.collect.Sets;
+import io.gridshed.core.center.proto.Decision;
+import io.gridshed.core.center.proto.RotateKeys;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Gives enrolled devices new keys. */
+record KeyRotation(DeviceDirectory directory, Outbox outbox, DeviceTransfers transfers, FormerRegions formerRegions) {
+    Decision rotateKeys(String requestId, RotateKeys request) {
+        List<String> deviceIds = request.getDeviceIdsList();
+        Optional<Decision> refusal = transfers.checkOwned(deviceIds);
+        if (refusal.isPresent()) {
+            return refusal.get();
+        }
+        Map<String, List<String>> idsByRegion = transfers.groupByRegion(deviceIds);
+        idsByRegion.forEach((region, regionIds) -> {
+            RoaringBitmap indexes = directory.findDevices(regionIds);
+            int regionIndex = request.getRegionsList().indexOf(region);
+            for (int index : indexes) {
+                int nextGeneration = (directory.getKeyGeneration(index) / MAX_REGION_COUNT + 1) * MAX_REGION_COUNT;
+                directory.incrementKeyGeneration(
+                        index,
+                        regionIndex < 0
+                                ? request.getMinKeyGeneration()
+                                : Math.max(request.getMinKeyGeneration(), nextGeneration) + regionIndex);
+            }
+            outbox.addEnrollment(region, requestId, indexes);
+        });
+        return Decisions.acceptForRegions(Sets.union(
+                idsByRegion.keySet(), formerRegions.updateFormerRegions(requestId, directory.findDevices(deviceIds))));
+    }
+}
