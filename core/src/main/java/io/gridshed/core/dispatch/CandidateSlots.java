@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Maps each device of a set to its position in that set, in at most 6 bytes per member. Immutable. */
+/** Maps each device of a set to its position in that set, in at most 12 bytes per member. Immutable. */
 final class CandidateSlots {
     /** Up to this many device indexes per member, a position is counted in a bitmap instead of searched. */
-    private static final int MAX_INDEXES_PER_MEMBER = 32;
+    private static final int MAX_INDEXES_PER_MEMBER = 64;
 
     private final int @Nullable [] sparseMembers;
     private final long[] words;

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
@@ -137,7 +136,7 @@ final class ShadowStore {
 
     /** Groups by the identity of the shadows, in the order of each group's first device. */
     private static List<IssuedState> groupByShadow(RoaringBitmap devices, IntFunction<Shadow> getShadow) {
-        Map<Shadow, RoaringBitmapWriter<RoaringBitmap>> writers = new IdentityHashMap<>();
+        var writers = new IdentityHashMap<Shadow, RoaringBitmapWriter<RoaringBitmap>>();
         devices.forEach((int deviceIndex) -> writers.computeIfAbsent(
                         getShadow.apply(deviceIndex),
                         _ -> RoaringBitmapWriter.writer().runCompress(false).get())

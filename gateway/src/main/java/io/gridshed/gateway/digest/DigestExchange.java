@@ -1,5 +1,6 @@
 package io.gridshed.gateway.digest;
 
+import com.google.common.collect.Comparators;
 import io.gridshed.client.config.ClusterConfig;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.operator.BootstrapNodes;
@@ -29,6 +30,9 @@ public final class DigestExchange {
 
     /** The same once the urgency listener was called. A standby must learn of a confirmation well within its delay. */
     public static final Duration URGENT_INTERVAL = Duration.ofMillis(80);
+
+    /** Every pair of nodes exchanges digests, so a larger cell sends them less often: every 256 ms at the limit of 32 nodes. */
+    private static final Duration URGENT_INTERVAL_PER_NODE = Duration.ofMillis(8);
 
     private static final Duration URGENCY_DURATION = Duration.ofSeconds(2);
 
@@ -79,6 +83,13 @@ public final class DigestExchange {
 
     public NodeRanks getRanks() {
         return peers.getRanks();
+    }
+
+    /** Returns {@link #URGENT_INTERVAL}, or more in a large cell. */
+    Duration getUrgentInterval() {
+        return Comparators.max(
+                URGENT_INTERVAL,
+                URGENT_INTERVAL_PER_NODE.multipliedBy(getRanks().getNodeCount()));
     }
 
     public DeviceObservations getObservations() {

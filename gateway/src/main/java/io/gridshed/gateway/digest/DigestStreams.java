@@ -64,7 +64,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
             NodeContext context, DigestExchange exchange, Supplier<CompletableFuture<?>> startReadBarrier) {
         var streams = new DigestStreams(context, exchange);
         exchange.setUrgencyListener(streams.urgency::notifyWaiter);
-        streams.tasks.repeatTask("gateway-digest", DigestExchange.URGENT_INTERVAL, streams::sendDigests);
+        streams.tasks.repeatTask("gateway-digest", exchange::getUrgentInterval, streams::sendDigests);
         streams.tasks.repeatTask(
                 "gateway-subscriptions",
                 () -> streams.hasCaughtUp ? DigestExchange.IDLE_INTERVAL : Duration.ZERO,
@@ -112,7 +112,7 @@ public final class DigestStreams extends DigestServiceGrpc.DigestServiceImplBase
     }
 
     private void sendDigests() throws InterruptedException {
-        urgency.awaitNotification(DigestExchange.IDLE_INTERVAL.minus(DigestExchange.URGENT_INTERVAL));
+        urgency.awaitNotification(DigestExchange.IDLE_INTERVAL.minus(exchange.getUrgentInterval()));
         exchange.sendDigests();
         // A peer replaces an ended stream sooner than a silent one.
         for (StreamObserver<Digest> stream : List.copyOf(peersByOutboundStream.keySet())) {
