@@ -231,7 +231,7 @@ class OperatorEndToEndTest {
                                 "-H",
                                 token,
                                 "-H",
-                                "Content-Length: 5000000000",
+                                "Content-Length: 18000000000",
                                 "--data-binary",
                                 HEADER + row)
                         .exitStatus())
