@@ -77,6 +77,21 @@ Every datagram has another key.
 The choice is not constant-time, and neither is the JDK's own expansion. Each engine checks itself against the public API when it is created, since a JDK that kept
 its round keys elsewhere would silently use the zero key. Without `--add-opens`, as in an embedded agent, the public API is used.
 
+[OpenSSL has since replaced](server-cost.md#aes) the private class.
+
+## Protocol steps
+
+`SessionBenchmark`, with round keys overwritten in place. One thread, 1,000,000 sessions in random order, without sockets, on a 32-core AMD EPYC virtual machine. Times are medians of
+the last pass of three runs. A session takes 72 bytes on a node, and its address 8 for IPv4 or 24 for IPv6. Addresses that change take as much again.
+
+| Step on the node | CPU time | Allocation |
+|---|---|---|
+| Write a push | 0.6 µs | 0 |
+| Verify a confirmation | 0.5 µs | 0 |
+| Verify a sync | 0.6 µs | 0 |
+| Write a sync reply | 0.5 µs | 0 |
+| Open a session, with key derivation | 3.0 µs | 810 B |
+
 ## Allocation
 
 Records and reusable decoders implement the same view interfaces, and the records' codecs call the flyweights', so each format is written once. We did not rely on escape
