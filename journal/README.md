@@ -100,6 +100,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Readings and results
 
+- [The payment ledger](payment-ledger.md)
 - [The reading store: sorted segment files, not RocksDB](reading-store.md)
 - [Readings of moved devices, and chunks that cannot be stored](moved-readings.md)
 - [Meter files](meter-files.md)
@@ -117,6 +118,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Operator interfaces
 
+- [The change feed](change-feed.md)
 - [Reading files by declaration](declared-files.md)
 - [False states in the console and the audit log](false-status.md)
 - [The HTTP client](http-client.md)

@@ -68,7 +68,7 @@ export function createHomePage(context, parameters) {
                   "Exemptions and opt-outs",
                   renderExemptionTable(context, exemptions, true, { search: homeId, devices }),
                 ),
-              earnings && renderEarnings(context, earnings, devices[0]?.region),
+              earnings && renderEarnings(context, earnings, devices[0]?.region ?? ""),
               renderPanel("Commands, newest first", renderHistory(context, devices)),
             ]),
           ),

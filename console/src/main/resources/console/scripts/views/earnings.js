@@ -15,7 +15,7 @@ function formatCents(cents) {
 /**
  * @param {Context} context
  * @param {Resource<Api.HomeEarnings>} earnings
- * @param {string | undefined} region
+ * @param {string} region
  */
 export function renderEarnings(context, earnings, region) {
   return renderResource(earnings, ({ total_cents: totalCents, lines }) =>

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.gridshed.center.log.CenterReplica;
 import io.gridshed.center.log.CenterStateMachine;
@@ -36,6 +38,8 @@ import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.node.SystemTimeSource;
+import io.gridshed.server.store.RecordStorage;
+import io.gridshed.server.task.TimedWaiter;
 import io.grpc.Status;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,7 +47,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +61,7 @@ final class LedgerFixture implements ResultSource {
 
     final CenterReplica replica;
     final PaymentService payments;
+    final List<Duration> applyTimes = new ArrayList<>();
 
     /** Runs before each step of a payment run is appended. */
     Runnable stepListener = () -> {};
@@ -66,16 +71,26 @@ final class LedgerFixture implements ResultSource {
     private final ListMultimap<String, ResultVersion> deviceVersions = ArrayListMultimap.create();
     private final ListMultimap<String, ResultVersion> premisesVersions = ArrayListMultimap.create();
     private final Map<String, List<ResultRow>> rowsByHash = new HashMap<>();
-    private final CenterStateMachine stateMachine = new CenterStateMachine(new ResultVersionChains());
+    private final CenterStateMachine stateMachine;
 
     LedgerFixture() {
+        this(RecordStorage.IN_MEMORY);
+    }
+
+    LedgerFixture(RecordStorage storage) {
+        stateMachine = new CenterStateMachine(new ResultVersionChains(), TimedWaiter.SYSTEM, storage);
         var log = new InMemoryLog(stateMachine);
         ReplicatedLog observedLog = Reflection.newProxy(ReplicatedLog.class, (_, method, arguments) -> {
             if (method.getName().equals("appendEntry")
                     && CenterEntry.parseFrom((byte[]) arguments[0]).hasRunStep()) {
                 stepListener.run();
             }
-            return method.invoke(log, arguments);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            Object result = method.invoke(log, arguments);
+            if (method.getName().equals("appendEntry")) {
+                applyTimes.add(stopwatch.elapsed());
+            }
+            return result;
         });
         replica = CenterReplica.createReplica(stateMachine, observedLog, SystemTimeSource.INSTANCE, List.of("north"));
         await().until(replica::isLeader);
@@ -205,9 +220,7 @@ final class LedgerFixture implements ResultSource {
 
     private ResultVersion createVersion(String eventId, int version, BaselineMethod method, String... rows) {
         var signed = new SignedManifest("document " + rowsByHash.size(), "");
-        rowsByHash.put(
-                signed.computeHash(),
-                Arrays.stream(rows).map(LedgerFixture::parseRow).toList());
+        rowsByHash.put(signed.computeHash(), Lists.transform(List.of(rows), LedgerFixture::parseRow));
         EventManifest manifest = LENIENT_MAPPER.convertValue(
                 Map.of(
                         "eventId",
