@@ -31,13 +31,11 @@ public final class RoundCompactor {
 
     private final RoundBasis basis;
     private final StratumCodes codes;
-    private final RankKeys rankKeys;
     private final RoundChecksum checksum = new RoundChecksum();
     private final Derivation.Builder derivation = Derivation.newBuilder();
 
     private RoundCompactor(RoundBasis basis, RoundEntry planned) {
         this.basis = basis;
-        rankKeys = RankKeys.fromTable(basis.table());
         codes = basis.decodeStrata(planned.hasDesign());
     }
 

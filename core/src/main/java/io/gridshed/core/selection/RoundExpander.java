@@ -18,12 +18,10 @@ public final class RoundExpander {
     private final RoundBasis basis;
     private final Derivation derivation;
     private final StratumCodes codes;
-    private final RankKeys rankKeys;
     private final RoundChecksum checksum = new RoundChecksum();
 
     private RoundExpander(RoundBasis basis, RoundEntry compact) {
         this.basis = basis;
-        rankKeys = RankKeys.fromTable(basis.table());
         derivation = compact.getDerivation();
         codes = basis.decodeStrata(compact.hasDesign());
     }
