@@ -60,6 +60,8 @@ record EventAccuracyStudy(
         MISSING_PEAKS_IN_BOTH_ARMS,
         /** Half of the devices come online during an event that needs them. */
         LATE_DEVICES,
+        /** The target of {@link #SINGLE} for an hour. */
+        ONE_HOUR,
         /** The targets of scenarios/field-hold.yaml. */
         FIELD_HOLD
     }
@@ -247,6 +249,10 @@ record EventAccuracyStudy(
                 loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 1010));
                 loop.submitEvent(prepareEvent(loop, "E2", 40, 130, 1130)
                         .setScope(EventScope.newBuilder().addFeeders("f0")));
+            }
+            case ONE_HOUR -> {
+                loop.submitEvent(prepareEvent(loop, "E1", 200, 70, 3600));
+                loop.runUntil(3900);
             }
             case FIELD_HOLD -> {
                 loop.submitEvent(prepareEvent(loop, "E1", 80, 70, 3670));
