@@ -144,7 +144,11 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
         totals.rebound_wh !== 0 || regions.some((regional) => hasReboundInterval(regional.manifest))
           ? ["Rebound", `${formatKilowattHours(totals.rebound_wh)} kWh`, "up to 3 h after the event"]
           : ["Rebound", UNKNOWN, "no interval after the event had ended"],
-        ["Devices", formatNumber(totals.treated_count), "selected by any round"],
+        [
+          regions.some((regional) => regional.manifest.parameters.source) ? "Homes" : "Devices",
+          formatNumber(totals.treated_count),
+          "selected by any round",
+        ],
         ["Control group", formatNumber(totals.control_count), "never commanded"],
         ["Missing intervals", formatNumber(totals.missing_interval_count), "credited with no shed"],
       ]),
@@ -158,6 +162,7 @@ function renderVersion(context, { event: { manifest }, regions }, newestNumber) 
         ["Region", (regional) => html.strong(regional.manifest.region)],
         ["Version", (regional) => String(regional.manifest.version), "number"],
         ["Method", (regional) => html.code(regional.manifest.parameters.method)],
+        ["Meters", (regional) => regional.manifest.parameters.source ?? "devices"],
         ...createVersionColumns(context),
       ]),
       flags.length > 0 && renderNote(`Flagged devices: ${flags.join(" · ")}`),

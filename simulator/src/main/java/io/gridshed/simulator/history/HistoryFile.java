@@ -15,6 +15,8 @@ public record HistoryFile<T>(String baseName, Class<T> recordType, boolean isCom
     public static final HistoryFile<StatusLatencyRecord> STATUS_LATENCY =
             new HistoryFile<>("status-latency", StatusLatencyRecord.class, false);
     public static final HistoryFile<ResultRecord> RESULTS = new HistoryFile<>("manifests", ResultRecord.class, false);
+    public static final HistoryFile<PremisesResultRecord> PREMISES_RESULTS =
+            new HistoryFile<>("premises-results", PremisesResultRecord.class, false);
     public static final HistoryFile<ResultRowRecord> RESULT_ROWS =
             new HistoryFile<>("result-rows", ResultRowRecord.class, true);
     public static final HistoryFile<ServerFaultRecord> SERVER_FAULTS =

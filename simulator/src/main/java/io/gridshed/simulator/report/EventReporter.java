@@ -6,6 +6,7 @@ import io.gridshed.simulator.history.EventStatusRecord;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryReader;
 import io.gridshed.simulator.history.OperatorRecord;
+import io.gridshed.simulator.history.PremisesResultRecord;
 import io.gridshed.simulator.history.RecordedDevices;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
@@ -37,6 +38,7 @@ final class EventReporter {
     private final List<EventStatusRecord> statuses;
     private final List<ResultRecord> results;
     private final Map<String, RoaringBitmap> resultDevicesByEvent = new HashMap<>();
+    private final List<PremisesResultRecord> premisesResults;
     private final long runEndMicros;
     private final Map<String, EventSchedule> schedules;
 
@@ -56,6 +58,7 @@ final class EventReporter {
         truth = history.readRecords(HistoryFile.TRUTH);
         statuses = history.readRecords(HistoryFile.EVENT_STATUS);
         results = history.readRecords(HistoryFile.RESULTS);
+        premisesResults = history.readRecords(HistoryFile.PREMISES_RESULTS);
         history.forEachRecord(HistoryFile.RESULT_ROWS, row -> {
             if (!row.isControl()) {
                 resultDevicesByEvent
@@ -99,10 +102,29 @@ final class EventReporter {
         long lastTruthSeconds = runEndMicros / MICROS_PER_SECOND;
         RoaringBitmap commanded = devices.getCommandedDevices();
         RoaringBitmap withRow = resultDevicesByEvent.getOrDefault(eventId, new RoaringBitmap());
+        List<PremisesResultRecord> premises = premisesResults.stream()
+                .filter(result -> result.eventId().equals(eventId))
+                .toList();
         return new Report.Event(
                 eventId,
                 trueWattHours / 1000,
                 findVerifiedKilowattHours(eventResults),
+                premises.isEmpty()
+                        ? null
+                        : premises.stream()
+                                        .mapToDouble(result -> shed.sumWattHours(
+                                                result.windowStartS(),
+                                                region -> region.equals(result.region())
+                                                        ? result.windowEndS()
+                                                        : result.windowStartS()))
+                                        .sum()
+                                / 1000,
+                premises.isEmpty()
+                        ? null
+                        : premises.stream()
+                                        .mapToLong(PremisesResultRecord::shedWh)
+                                        .sum()
+                                / 1000.0,
                 findResultsLatencySeconds(eventResults),
                 commanded.getCardinality(),
                 eventResults.isEmpty() ? null : RoaringBitmap.andNotCardinality(commanded, withRow),

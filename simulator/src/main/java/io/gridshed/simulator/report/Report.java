@@ -116,6 +116,13 @@ public record Report(
             String eventId,
             @JsonProperty("true_shed_kwh") double trueShedKilowattHours,
             @JsonProperty("verified_shed_kwh") @Nullable Double verifiedShedKilowattHours,
+
+            @JsonProperty("premises_true_shed_kwh") @Nullable
+            Double premisesTrueShedKilowattHours,
+
+            @JsonProperty("premises_verified_shed_kwh") @Nullable
+            Double premisesVerifiedShedKilowattHours,
+
             @JsonProperty("results_latency_s") @Nullable Double resultsLatencySeconds,
             int commandedCount,
             @Nullable Integer commandedWithoutResultRowCount,

@@ -80,6 +80,12 @@ public final class ReportText {
                     100 * (verified / event.trueShedKilowattHours() - 1),
                     toNumber(event.resultsLatencySeconds()));
         }
+        Double premisesVerified = event.premisesVerifiedShedKilowattHours();
+        if (premisesVerified != null) {
+            addLine(
+                    "premises result %s: error %+.2f%%",
+                    event.eventId(), 100 * (premisesVerified / toNumber(event.premisesTrueShedKilowattHours()) - 1));
+        }
     }
 
     private void addRecoveries(Report report) {

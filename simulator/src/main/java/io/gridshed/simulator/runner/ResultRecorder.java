@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.ProblemException;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.client.results.MethodChangeRequest;
 import io.gridshed.client.results.ResultsClient;
 import io.gridshed.core.results.Coverage;
 import io.gridshed.core.results.Manifest;
@@ -11,10 +12,13 @@ import io.gridshed.core.results.PublishedManifest;
 import io.gridshed.core.results.RegionalManifest;
 import io.gridshed.core.results.ResultTotals;
 import io.gridshed.core.results.ResultVersion;
+import io.gridshed.core.verification.MeterSource;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
+import io.gridshed.core.verification.SettlementMethod;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.HistoryWriter;
+import io.gridshed.simulator.history.PremisesResultRecord;
 import io.gridshed.simulator.history.ReferenceClock;
 import io.gridshed.simulator.history.ResultRecord;
 import io.gridshed.simulator.history.ResultRowRecord;
@@ -111,6 +115,31 @@ final class ResultRecorder {
                                 history.appendRecord(HistoryFile.RESULT_ROWS, describeRow(regional.manifest(), row))));
             }
         }
+    }
+
+    /** Settles each requested event on its premises meters. Call it last, because the checker compares rows with devices' readings. */
+    void recordPremisesResults() {
+        lastRequestedByEventId.forEach((eventId, requested) -> {
+            var method = new SettlementMethod(
+                    MeterSource.PREMISES,
+                    requested.listRegionalManifests().getFirst().parameters().method());
+            try {
+                for (RegionalManifest manifest : client.changeMethod(
+                                eventId, new MethodChangeRequest(method.toString(), "Scenario", true))
+                        .listRegionalManifests()) {
+                    history.appendRecord(
+                            HistoryFile.PREMISES_RESULTS,
+                            new PremisesResultRecord(
+                                    eventId,
+                                    manifest.region(),
+                                    manifest.parameters().windowStart().getEpochSecond(),
+                                    manifest.parameters().windowEnd().getEpochSecond(),
+                                    manifest.totals().shedWh()));
+                }
+            } catch (ProblemException e) {
+                log.printProgress("The premises result of " + eventId + " failed: " + e.getMessage());
+            }
+        });
     }
 
     private static ResultRowRecord describeRow(RegionalManifest manifest, ResultRow row) {

@@ -126,6 +126,9 @@ final class TimelineRun implements Timeline.StepExecutor, AutoCloseable {
         results.readVersions(eventIds);
         results.readRegionalVersions();
         results.recordRows();
+        if (premises.findSettings() != null) {
+            results.recordPremisesResults();
+        }
     }
 
     @Override
