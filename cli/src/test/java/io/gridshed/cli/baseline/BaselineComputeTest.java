@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The test vectors of docs/verification-methods.md, and the handling of readings files. */
+/** The test vectors of journal/verification-accuracy.md, and the handling of readings files. */
 class BaselineComputeTest {
     private static final String HEADER = "device_id,interval_start,interval_seconds,energy_wh";
 
