@@ -111,6 +111,8 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Why short events verified wrong](short-event-bias.md)
 - [Windows, shared intervals and one counterfactual](shared-intervals.md)
 - [Shares of an interval, and unbiased totals](interval-shares.md)
+- [A home is in one arm](home-arms.md)
+- [Accuracy of verified totals](verification-accuracy.md)
 - [Long rows stay whole](long-rows.md)
 - [What a result version stores](result-storage.md)
 - [Results of hundreds of feeder events](small-results.md)

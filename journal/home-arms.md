@@ -1,0 +1,47 @@
+# A home is in one arm
+
+## Problem
+
+Events drew single devices, so 280 of 724 treated homes in one run also held a control, and a revenue meter could measure neither arm.
+Results also counted the members of a vendor's group as independent samples.
+
+**Invariant:** no result or live estimate has a control in a home that its event treats, and within a stratum every device has the same chance of selection.
+Grouped devices and sites of over 32 devices are outside the first half: their draws are independent of the home's, and premises results stratify by them.
+`ArmChecker` tests it in the deterministic simulation.
+
+## Variance
+
+A unit's residuals are added before they are squared, with the leverage of the whole unit. Rows name the unit by its first and last index, so a pass closes a unit at its last page and keeps only open ones in memory.
+In `UnitVarianceTest`, independent samples covered zero in 46, 98 and 142 of 200 events. With units, all three are between 182 and 198.
+
+Nodes observe devices by a hash of the device, so a home is split between them. Each node sums the covariance of the pairs that it holds, and the leader scales by the number of all pairs.
+
+## Selection
+
+Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| A home as a vendor's group | One exempt or offline device would exclude its siblings, and a stratum would mix types, which the settling model cannot describe |
+| One rank per home, with the old strata | Each stratum has its own boundary, so homes between two boundaries are split |
+| Connected components of homes and groups | Homes link the groups of different vendors into one component |
+| A block per exact mix | 15 mixes with their own holdouts cost capacity in small fleets |
+| Up to 8 blocks, each with a stratum per type | The controller and the verifier keep their strata, and only the draw and the supply curve know blocks |
+
+Late devices join their home's earlier block, where the lowest ranks, which are those of treated homes, are taken first. Until then they are in neither arm.
+
+`FirstRoundBenchmark 1250000`, minimum of five events in one run each, on a busy machine:
+
+| Rank keys | Devices per home | Plan, ms | Compact | Verify | Background survey | Entry, bytes |
+|---|---|---|---|---|---|---|
+| The index (before) | 1 | 23 | 15 | 12 | 140 | 1,465 |
+| Looked up in the registry and the table's blocks | 1 | 58 | 34 | 26 | 142 | 1,465 |
+| One array | 1 | 20 | 13 | 8 | 116 | 1,465 |
+| One array | 1.5 | 30 | 18 | 11 | 296 | 2,967 |
+
+The guess that three column reads per rank would cost 4 ms was wrong. The keys take 4 bytes per device in the candidate table, in a snapshot and in each large survey.
+
+## Premises results
+
+The source is part of a version's method, in the event's one chain. A second chain would have needed its own collection, restatement and recovery.
+The verifier runs unchanged on a row per home, on the meters' grid.
