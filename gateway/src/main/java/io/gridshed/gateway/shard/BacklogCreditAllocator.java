@@ -3,10 +3,11 @@ package io.gridshed.gateway.shard;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadCredit;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 
 /**
  * Gives each device with a backlog a start time, so that uploads take a fixed share of the node's link and no more than
- * the reading store drains. It keeps no state per device. Thread-safe.
+ * the reading store drains. Thread-safe.
  *
  * <p>A device is charged for its whole buffer when it is admitted. It then has one chunk in flight, and each
  * acknowledgement permits the next, so a slow store also slows the devices that are already admitted.
@@ -39,6 +40,9 @@ final class BacklogCreditAllocator {
 
     private final ReadingSink sink;
     private final double spacingMillis;
+    /** In ascending order of start. A waiting device asks again with each keepalive, and a refusal would revoke its start. */
+    private final Int2LongLinkedOpenHashMap startMillisByDevice = new Int2LongLinkedOpenHashMap();
+
     private double bytesInTransit;
     private long updateMillis;
     private double nextStartMillis;
@@ -51,10 +55,10 @@ final class BacklogCreditAllocator {
         spacingMillis = 1000 / (Math.min(linkFraction, MAX_LINK_FRACTION) * linkDatagramsPerSecond);
     }
 
-    UploadCredit grantCredit(int bufferedReadingCount, long nowMillis) {
+    UploadCredit grantCredit(int deviceIndex, int bufferedReadingCount, long nowMillis) {
         return bufferedReadingCount <= UploadCredit.MAX_CURRENT_READING_COUNT
                 ? UploadCredit.NONE
-                : scheduleUpload(Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
+                : scheduleUpload(deviceIndex, Math.min(bufferedReadingCount, MAX_CHARGED_READING_COUNT), nowMillis);
     }
 
     /** Returns no credit, and the time after which the device asks again. */
@@ -67,7 +71,12 @@ final class BacklogCreditAllocator {
         return new UploadCredit(0, (int) (retryMillis - nowMillis));
     }
 
-    private synchronized UploadCredit scheduleUpload(int readingCount, long nowMillis) {
+    private synchronized UploadCredit scheduleUpload(int deviceIndex, int readingCount, long nowMillis) {
+        removePastStarts(nowMillis);
+        if (startMillisByDevice.containsKey(deviceIndex)) {
+            return new UploadCredit(
+                    readingCount, Math.clamp(startMillisByDevice.get(deviceIndex) - nowMillis, 0, MAX_DELAY_MILLIS));
+        }
         if (nowMillis > updateMillis) {
             bytesInTransit *= Math.exp((updateMillis - nowMillis) / TRANSIT_MILLIS);
             updateMillis = nowMillis;
@@ -86,6 +95,16 @@ final class BacklogCreditAllocator {
         }
         nextStartMillis =
                 nowMillis + delayMillis + spacingMillis * Math.ceilDiv(readingCount, ESTIMATED_READINGS_PER_DATAGRAM);
+        if (delayMillis >= MIN_RETRY_DELAY_MILLIS) {
+            startMillisByDevice.put(deviceIndex, nowMillis + (long) delayMillis);
+        }
         return new UploadCredit(readingCount, (int) delayMillis);
+    }
+
+    private void removePastStarts(long nowMillis) {
+        while (!startMillisByDevice.isEmpty()
+                && startMillisByDevice.get(startMillisByDevice.firstIntKey()) <= nowMillis) {
+            startMillisByDevice.removeFirstLong();
+        }
     }
 }

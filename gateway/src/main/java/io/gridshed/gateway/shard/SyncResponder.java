@@ -196,7 +196,7 @@ final class SyncResponder {
             return false;
         }
         UploadCredit credit = request.isPrimary()
-                ? grants.credits().grantCredit(request.bufferedReadingCount(), nowMillis)
+                ? grants.credits().grantCredit(deviceIndex, request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
         PayloadWriter.writeCurrentState(
                 reply.clearBytes(),
