@@ -65,6 +65,7 @@ class RpcAccessTest {
             Map.entry("RegionReadingsService", Set.of("center-1")),
             Map.entry("RegionResultsService", Set.of("center-1", "north-1")),
             Map.entry("RegionResultsService/ComputeSummedLoad", Set.of("center-1")),
+            Map.entry("RegionResultsService/ComputePage", Set.of("north-1")),
             Map.entry("RegionResultsService/ListNewVersions", Set.of("center-1")),
             Map.entry("RegionRoundService", Set.of("north-1")),
             Map.entry("RelayService", Set.of("center-1")),

@@ -54,14 +54,14 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
     private static final Instant END = START.plusSeconds((long) WINDOW_INTERVAL_COUNT * INTERVAL_SECONDS);
     private static final IntervalRange STORED_INTERVALS = new IntervalRange(-48, 96);
     private static final List<Integer> DAYS_AGO = List.of(14, 11, 10, 9, 8, 7, 4, 3, 2, 1, 0);
-    private static final int DEVICES_PER_FEEDER = 1667;
 
     private final RegionStateMachine state = new RegionStateMachine();
     private final SegmentStore store;
     private volatile Instant now = START;
 
     /** @param readingsDirectory keeps the generated readings for the next run */
-    FeederRegion(Path storeDirectory, Path readingsDirectory, int deviceCount, int eventCount) throws IOException {
+    FeederRegion(Path storeDirectory, Path readingsDirectory, int deviceCount, int feederCount, int eventCount)
+            throws IOException {
         store = new SegmentStore(
                 storeDirectory,
                 new ReadingGrid(INTERVAL_SECONDS),
@@ -73,7 +73,7 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
             storeReadings(deviceCount);
             store.captureSnapshot().writeTo(Files.createDirectories(readingsDirectory));
         }
-        List<RoaringBitmap> feeders = enrollFeeders(deviceCount);
+        List<RoaringBitmap> feeders = enrollFeeders(deviceCount, feederCount);
         for (int index = 0; index < eventCount; index++) {
             startEvent("E" + index, feeders.get(index));
         }
@@ -127,10 +127,9 @@ final class FeederRegion implements ReadOnlyControlPlane, ReadingSource, Closeab
     }
 
     /** As in the simulated fleet, each home of 1.5 devices draws its feeder, so a feeder's device indexes are scattered. */
-    private List<RoaringBitmap> enrollFeeders(int deviceCount) {
-        List<RoaringBitmap> feeders = Stream.generate(RoaringBitmap::new)
-                .limit(deviceCount / DEVICES_PER_FEEDER)
-                .toList();
+    private List<RoaringBitmap> enrollFeeders(int deviceCount, int feederCount) {
+        List<RoaringBitmap> feeders =
+                Stream.generate(RoaringBitmap::new).limit(feederCount).toList();
         var random = new SplittableRandom(1);
         var enrollment = EnrollDevices.newBuilder();
         int feeder = 0;

@@ -47,6 +47,9 @@ import java.util.Optional;
  */
 final class FeederResultsBenchmark {
     private static final String REGION = "north";
+    private static final int DEVICES_PER_FEEDER = 1667;
+
+    record Voter(ReplicatedLog log, RpcServer server) {}
 
     private record CenterLog(ReplicatedLog log) implements VersionLog {
         @Override
@@ -115,6 +118,7 @@ final class FeederResultsBenchmark {
                     directory.resolve("store"),
                     workingDirectory.resolve("readings-" + deviceCount),
                     deviceCount,
+                    deviceCount / DEVICES_PER_FEEDER,
                     eventCount));
             ClusterDirectory cluster = ClusterDirectory.locateCluster(directory);
             ClusterConfig config = new ClusterLayout(
@@ -131,7 +135,7 @@ final class FeederResultsBenchmark {
                     centerChains.add(new ResultVersionChains());
                     logs.add(startCenterNode(context, centerChains.getLast(), closer));
                 } else {
-                    logs.add(startVoter(context, region, closer));
+                    logs.add(startVoter(context, region, closer).log());
                 }
             }
             logs.forEach(log -> log.awaitReady().join());
@@ -180,14 +184,14 @@ final class FeederResultsBenchmark {
         return log;
     }
 
-    private static ReplicatedLog startVoter(NodeContext context, FeederRegion region, Closer closer)
-            throws IOException {
+    static Voter startVoter(NodeContext context, FeederRegion region, Closer closer) throws IOException {
         ResultStore store = ResultStore.openStore(context);
         ReplicatedLog log = startLog(context, LogKind.READINGS, new ResultsOnlyStateMachine(store), closer);
         RegionResults results = RegionResults.startResults(context, region, region, /* premises= */ null, log, store);
         closer.register(results::close);
-        closer.register(RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()))::close);
-        return log;
+        RpcServer server = RpcServer.startServer(context.node(), context.secrets(), List.of(results.getService()));
+        closer.register(server::close);
+        return new Voter(log, server);
     }
 
     /** Starts a log whose indexes follow those of the stored readings. */

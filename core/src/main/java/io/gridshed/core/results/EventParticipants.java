@@ -7,6 +7,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.RangeSet;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
@@ -122,6 +125,17 @@ public final class EventParticipants implements ParticipantPages {
                 firstIntervals,
                 usedHoldoutCounts,
                 Precooling.getFirstStartMillis(event) < window.startMillis() ? Boolean.TRUE : null);
+    }
+
+    public int countParticipants() {
+        return participants.getCardinality();
+    }
+
+    /** Hashes the inputs that span pages and are not read as of the control index. Nodes that share a version must agree on them. */
+    public HashCode hashDerivedInputs() {
+        Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(creditedIntervals.toString());
+        separatedDevices.forEach((int deviceIndex) -> hasher.putInt(deviceIndex));
+        return hasher.hash();
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.gridshed.core.verification.TreatedSums;
 import io.gridshed.core.verification.UnitStatistics;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.core.verification.Verifier.VerifiedPage;
+import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Accumulates the totals of a version. Add all pages, in ascending order, before reading any. Not thread-safe. */
-public final class ResultSummary {
+public final class ResultSummary implements Serializable {
     /**
      * Skewed loads make a t interval too narrow, by a share proportional to the squared skewness over the number of controls.
      * A small sample understates its own skewness, so both constants are calibrated; see journal/placebo-intervals.md.

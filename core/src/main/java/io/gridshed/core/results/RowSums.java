@@ -5,10 +5,11 @@ import com.google.common.collect.Multiset;
 import io.gridshed.core.verification.RampShed;
 import io.gridshed.core.verification.ResultFlag;
 import io.gridshed.core.verification.ResultRow;
+import java.io.Serializable;
 import java.util.Objects;
 
 /** The figures of a version that follow from its rows alone. All but the control count are of treated devices. */
-public final class RowSums {
+public final class RowSums implements Serializable {
     final Multiset<ResultFlag> flags = EnumMultiset.create(ResultFlag.class);
     long controlCount;
     long controlMissingIntervalCount;

@@ -1,7 +1,9 @@
 package io.gridshed.core.verification;
 
+import java.io.Serializable;
+
 /** Sums of powers of the errors of control units, which are independent. Not thread-safe. */
-public final class ErrorMoments {
+public final class ErrorMoments implements Serializable {
     private long unitCount;
     private double controlVariance;
     private double controlThirdMoment;

@@ -2,6 +2,7 @@ package io.gridshed.core.verification;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.Serializable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ public record EventFacts(
         int unfinishedIntervalCount,
         List<Integer> firstIntervals,
         List<Integer> usedHoldoutCounts,
-        @Nullable Boolean hasPrecooling) {
+        @Nullable Boolean hasPrecooling)
+        implements Serializable {
     public static final EventFacts NONE = new EventFacts(0, 0, 0, List.of(), List.of());
 
     public EventFacts {

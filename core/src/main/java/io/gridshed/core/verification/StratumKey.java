@@ -1,7 +1,9 @@
 package io.gridshed.core.verification;
 
+import java.io.Serializable;
+
 /** A stratum of the event, split by whether its devices have enough history for a profile. */
-public record StratumKey(int stratum, boolean hasProfile) implements Comparable<StratumKey> {
+public record StratumKey(int stratum, boolean hasProfile) implements Comparable<StratumKey>, Serializable {
     @Override
     public int compareTo(StratumKey other) {
         return stratum != other.stratum

@@ -1,9 +1,10 @@
 package io.gridshed.core.verification;
 
 import io.gridshed.core.statistics.Variances;
+import java.io.Serializable;
 
 /** The sums behind the standard error of one stratum's shed. Not thread-safe. */
-public final class StratumStatistics {
+public final class StratumStatistics implements Serializable {
     private final ErrorMoments unitParts = new ErrorMoments();
     private final ErrorMoments wholeUnits = new ErrorMoments();
     private long treatedCount;

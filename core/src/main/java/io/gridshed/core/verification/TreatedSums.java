@@ -2,10 +2,11 @@ package io.gridshed.core.verification;
 
 import static io.gridshed.core.verification.PageReadings.MISSING;
 
+import java.io.Serializable;
 import java.util.function.IntPredicate;
 
 /** Unrounded sums over the credited intervals of the treated devices. Not thread-safe. */
-public final class TreatedSums {
+public final class TreatedSums implements Serializable {
     private final Positions positions;
     private final double[] baselineWh;
     private final double[] loadWh;

@@ -1,7 +1,7 @@
 package io.gridshed.core.verification;
 
+import java.io.Serializable;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,16 +10,15 @@ import java.util.TreeMap;
  * The sums behind a result's standard error. The errors of a randomization unit's devices are added before they are squared, also
  * across strata and pages. Only the units that have devices outside the added pages take memory. Not thread-safe.
  */
-public final class UnitStatistics {
-    private static final class OpenUnit {
+public final class UnitStatistics implements Serializable {
+    private static final class OpenUnit implements Serializable {
         private final NavigableMap<StratumKey, ControlError> errors = new TreeMap<>();
         private double noMarginWh;
     }
 
     private final Map<StratumKey, StratumStatistics> strata = new TreeMap<>();
     private final Map<StratumKey, ErrorMoments> mixedUnitsByFirstStratum = new TreeMap<>();
-    private final NavigableMap<UnitSpan, OpenUnit> openUnits =
-            new TreeMap<>(Comparator.comparingInt(UnitSpan::last).thenComparingInt(UnitSpan::first));
+    private final NavigableMap<UnitSpan, OpenUnit> openUnits = new TreeMap<>();
     private double squaredNoMarginShedSum;
 
     StratumStatistics getStratum(StratumKey key) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedSet;
 import io.gridshed.core.readings.LongRow;
+import java.io.Serializable;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -37,7 +38,8 @@ public record VerificationParameters(
         int minimumControlCount,
         @Nullable Integer methodVersion,
         @Nullable EventFacts event,
-        @Nullable MeterSource source) {
+        @Nullable MeterSource source)
+        implements Serializable {
     /** The method version of every new result. */
     public static final int METHOD_VERSION = 4;
 

@@ -39,8 +39,7 @@ public final class RegionResults implements AutoCloseable {
             ResultStore store) {
         ResultSettings settings = context.config().getSettings("results", ResultSettings.class, ResultSettings.DEFAULT);
         var publisher = new VersionPublisher(
-                context.runtime(),
-                context.getRegion(),
+                context,
                 settings,
                 context.secrets().readResultsKey(context.node().site()),
                 control,

@@ -11,6 +11,8 @@ import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.results.ResultEncoding;
 import io.gridshed.server.results.proto.CompressedJson;
+import io.gridshed.server.results.proto.ComputePageRequest;
+import io.gridshed.server.results.proto.ComputedPage;
 import io.gridshed.server.results.proto.ListVersionsRequest;
 import io.gridshed.server.results.proto.ManifestList;
 import io.gridshed.server.results.proto.ProofRequest;
@@ -63,6 +65,11 @@ final class ResultService extends RegionResultsServiceGrpc.RegionResultsServiceI
     @Override
     public void computeSummedLoad(SummedLoadRequest request, StreamObserver<CompressedJson> response) {
         answerCall(response, () -> compressResponse(publisher.computeSummedLoad(request)));
+    }
+
+    @Override
+    public void computePage(ComputePageRequest request, StreamObserver<ComputedPage> response) {
+        answerCall(response, () -> publisher.computeSharedPage(request));
     }
 
     @Override

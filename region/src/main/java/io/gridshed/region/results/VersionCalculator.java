@@ -25,6 +25,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.BiFunction;
@@ -79,7 +80,11 @@ final class VersionCalculator implements AutoCloseable {
 
     /** @throws io.grpc.StatusRuntimeException if the event is unknown or running */
     ControlCut captureCut(String eventId, Predicate<String> isVersionLost) {
-        long controlIndex = control.getState().getAppliedIndex();
+        return captureCut(eventId, control.getState().getAppliedIndex(), isVersionLost);
+    }
+
+    /** @param controlIndex one that this node has applied */
+    ControlCut captureCut(String eventId, long controlIndex, Predicate<String> isVersionLost) {
         EventHistory history = control.getState().getEventHistory();
         RegionEvent event =
                 getEndedEvent(history.findEvent(eventId).flatMap(found -> found.findAsOf(controlIndex)), eventId);
@@ -111,12 +116,7 @@ final class VersionCalculator implements AutoCloseable {
                 Stream.concat(lostWindows, sealedWindows).toList());
     }
 
-    /** @param pageConsumer receives the pages in order, on the calling thread */
-    ComputedVersion computeVersion(
-            ControlCut cut,
-            StoredReadings readings,
-            @Nullable PublishedVersion previous,
-            Consumer<ComputedVersion.Page> pageConsumer) {
+    PageSharing.Inputs createInputs(ControlCut cut, StoredReadings readings, @Nullable PublishedVersion previous) {
         DeviceRegistry registry = control.getState().getRegistry();
         VerificationParameters parameters = readings.parameters();
         var credited = cut.lost.listCreditedIntervals(parameters);
@@ -127,7 +127,18 @@ final class VersionCalculator implements AutoCloseable {
                         readings,
                         registry)
                 : new EventParticipants(cut.event, cut.otherEvents, registry, parameters, credited);
-        try (var computation = new VersionComputation(participants, readings, previous, workers)) {
+        return new PageSharing.Inputs(cut, participants, readings, previous);
+    }
+
+    /** Runs {@code computation} at the workers' low priority. */
+    <T> T runOnWorker(Callable<T> computation) {
+        return workers.submit(computation).join();
+    }
+
+    /** @param pageConsumer receives the pages in order, on the calling thread */
+    ComputedVersion computeVersion(
+            PageSharing.Inputs inputs, List<? extends PageSource> peers, Consumer<ComputedVersion.Page> pageConsumer) {
+        try (var computation = new VersionComputation(inputs.createPages(), workers, peers)) {
             do {
                 runtime.runComputation(computation::takePages).forEach(pageConsumer);
             } while (computation.hasMorePages());

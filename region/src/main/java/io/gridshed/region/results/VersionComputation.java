@@ -1,68 +1,46 @@
 package io.gridshed.region.results;
 
 import com.google.common.hash.HashCode;
-import com.google.common.primitives.Bytes;
-import io.gridshed.core.results.MerkleTree;
-import io.gridshed.core.results.ParticipantPages;
 import io.gridshed.core.results.ResultSummary;
-import io.gridshed.core.results.RowCodec;
 import io.gridshed.core.verification.ControlSums;
-import io.gridshed.core.verification.Participant;
-import io.gridshed.core.verification.Verifier;
 import io.gridshed.region.results.ComputedVersion.Page;
-import io.gridshed.server.results.ResultEncoding;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Computes one version on a pool of threads, and hands its pages to one caller in order while later ones are computed. */
+/** Computes one version on a pool of threads and on peers, and hands its pages to one caller in order while later ones are computed. */
 final class VersionComputation implements AutoCloseable {
-    /** About 56 MB: the inputs of 10,000 devices in a three-hour event with ten days of 300 s readings. */
-    private static final int MAX_CACHED_READING_COUNT = 8_000_000;
-
     private static final int PAGES_PER_CALL = 8;
 
-    private final ParticipantPages participants;
-    private final StoredReadings readings;
-    private final @Nullable PublishedVersion previous;
+    private final LocalPages local;
     private final ForkJoinPool workers;
-    private final Verifier verifier;
+    private final List<? extends PageSource> peers;
     private final ResultSummary summary;
     private final List<HashCode> pageRoots = new ArrayList<>();
-    private final Deque<ForkJoinTask<Page>> pageTasks = new ArrayDeque<>();
+    private final PagePass<Page> rowPass;
     private List<ControlSums> controlSums = List.of();
 
-    VersionComputation(
-            ParticipantPages participants,
-            StoredReadings readings,
-            @Nullable PublishedVersion previous,
-            ForkJoinPool workers) {
-        this.participants = participants;
-        this.readings = readings;
-        this.previous = previous;
+    VersionComputation(LocalPages local, ForkJoinPool workers, List<? extends PageSource> peers) {
+        this.local = local;
         this.workers = workers;
-        verifier = new Verifier(readings.parameters());
-        summary = new ResultSummary(readings.parameters());
+        this.peers = peers;
+        summary = local.createSummary();
+        rowPass = new PagePass<>(local.countPages(), (source, pageIndex) -> source.computePage(pageIndex, controlSums));
     }
 
     boolean hasMorePages() {
-        return pageRoots.size() < participants.countPages();
+        return pageRoots.size() < local.countPages();
     }
 
     /** Waits for the next few pages. The first call starts the computation. */
     List<Page> takePages() {
         if (pageRoots.isEmpty()) {
-            startPages();
+            sumControls();
+            rowPass.startPass(local, workers, peers);
         }
         List<Page> pages = new ArrayList<>();
-        while (pages.size() < PAGES_PER_CALL && !pageTasks.isEmpty()) {
-            Page page = pageTasks.removeFirst().join();
+        while (pages.size() < PAGES_PER_CALL && hasMorePages()) {
+            Page page = rowPass.takeResult(pageRoots.size());
             pages.add(page);
             pageRoots.add(page.root());
             summary.addSummary(page.summary());
@@ -78,42 +56,16 @@ final class VersionComputation implements AutoCloseable {
     /** Cancels the pages that were not taken. */
     @Override
     public void close() {
-        pageTasks.forEach(task -> task.cancel(false));
+        rowPass.close();
     }
 
     /** Every row depends on the sums of all controls, so those take a whole pass first. */
-    private void startPages() {
-        var cacheBudget = new Semaphore(MAX_CACHED_READING_COUNT);
-        var loaders = new PageLoader[participants.countPages()];
-        controlSums = workers.submit(() -> IntStream.range(0, loaders.length)
-                        .parallel()
-                        .mapToObj(page -> {
-                            List<Participant> devices = listParticipants(page);
-                            loaders[page] = new PageLoader(readings, devices, cacheBudget);
-                            return verifier.sumControls(devices, loaders[page]);
-                        })
-                        .reduce(List.of(), ControlSums::mergeSums))
-                .join();
-        IntStream.range(0, loaders.length)
-                .forEach(page -> pageTasks.add(workers.submit(() -> computePage(page, loaders[page]))));
-    }
-
-    private List<Participant> listParticipants(int pageIndex) {
-        return participants.listParticipants(pageIndex, previous == null ? List.of() : previous.readRows(pageIndex));
-    }
-
-    private Page computePage(int pageIndex, PageLoader loader) {
-        Verifier.VerifiedPage page = verifier.computeRows(listParticipants(pageIndex), loader, controlSums);
-        var encodedRows = new byte[page.rows().size()][];
-        List<HashCode> leaves = new ArrayList<>(encodedRows.length);
-        for (int row = 0; row < encodedRows.length; row++) {
-            encodedRows[row] =
-                    RowCodec.encodeFields(RowCodec.formatFields(page.rows().get(row)));
-            leaves.add(MerkleTree.hashLeaf(encodedRows[row]));
+    private void sumControls() {
+        try (var pass = new PagePass<>(local.countPages(), PageSource::sumControls)) {
+            pass.startPass(local, workers, peers);
+            for (int pageIndex = 0; pageIndex < local.countPages(); pageIndex++) {
+                controlSums = ControlSums.mergeSums(controlSums, pass.takeResult(pageIndex));
+            }
         }
-        return new Page(
-                MerkleTree.computeRoot(leaves),
-                ResultEncoding.compressBytes(Bytes.concat(encodedRows)),
-                ResultSummary.summarizePage(page));
     }
 }

@@ -32,9 +32,12 @@ import io.gridshed.region.readings.ReadingsStateMachine;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.replication.ArchiveScope;
 import io.gridshed.replication.ReplicatedLog;
-import io.gridshed.server.node.NodeRuntime;
+import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.results.ResultEncoding;
+import io.gridshed.server.results.proto.ComputePageRequest;
+import io.gridshed.server.results.proto.ComputedPage;
 import io.gridshed.server.results.proto.MethodUse;
+import io.gridshed.server.results.proto.PageInputs;
 import io.gridshed.server.results.proto.SummedLoadRequest;
 import io.gridshed.server.results.proto.VersionRequest;
 import io.grpc.Status;
@@ -46,6 +49,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -59,6 +63,7 @@ final class VersionPublisher implements AutoCloseable {
     private static final int MAX_WAITING_REQUEST_COUNT = 16;
 
     private final VersionCalculator calculator;
+    private final PageSharing sharing;
     private final RegionConfig region;
     private final ResultSettings settings;
     private final PrivateKey signingKey;
@@ -70,8 +75,7 @@ final class VersionPublisher implements AutoCloseable {
     private final ReentrantLock attemptLock = new ReentrantLock(true);
 
     VersionPublisher(
-            NodeRuntime runtime,
-            RegionConfig region,
+            NodeContext context,
             ResultSettings settings,
             PrivateKey signingKey,
             ControlPlane control,
@@ -79,8 +83,9 @@ final class VersionPublisher implements AutoCloseable {
             PremisesSource premises,
             ReplicatedLog log,
             ResultStore store) {
-        calculator = new VersionCalculator(runtime, region, settings, control, source.getIntervalSeconds());
-        this.region = region;
+        region = context.getRegion();
+        calculator = new VersionCalculator(context.runtime(), region, settings, control, source.getIntervalSeconds());
+        sharing = new PageSharing(context, this::loadSharedInputs);
         this.settings = settings;
         this.signingKey = signingKey;
         this.control = control;
@@ -126,9 +131,7 @@ final class VersionPublisher implements AutoCloseable {
         return runExclusively(eventId, () -> {
             VersionCalculator.ControlCut cut = calculator.captureCut(eventId, this::hasLostVersions);
             StoredReadings readings = openViewReadings(cut, method);
-            ResultSummary summary = calculator
-                    .computeVersion(cut, readings, findNewestVersion(eventId, method.source()), _ -> {})
-                    .summary();
+            ResultSummary summary = computeVersion(cut, readings, _ -> {}).summary();
             checkPremisesReadings(readings, summary.computeTotals());
             return new RegionalView(
                     region.name(),
@@ -177,6 +180,33 @@ final class VersionPublisher implements AutoCloseable {
                         previous == null ? null : previous.getManifest().parameters());
     }
 
+    /** Computes a page for the leader. Any voter may call it. */
+    ComputedPage computeSharedPage(ComputePageRequest request) {
+        LocalPages pages = sharing.getPages(request.getInputs());
+        return calculator.runOnWorker(() -> RemotePages.answerRequest(request, pages));
+    }
+
+    private PageSharing.Inputs loadSharedInputs(PageInputs inputs) {
+        CompletableFuture.allOf(control.startReadBarrier(), log.readBarrier()).join();
+        return createInputs(
+                calculator.captureCut(inputs.getEventId(), inputs.getControlIndex(), this::hasLostVersions),
+                new StoredReadings(source, premises, inputs.getReadingsIndex(), PageSharing.parseParameters(inputs)));
+    }
+
+    private ComputedVersion computeVersion(
+            VersionCalculator.ControlCut cut, StoredReadings readings, Consumer<ComputedVersion.Page> pageConsumer) {
+        PageSharing.Inputs inputs = createInputs(cut, readings);
+        return calculator.computeVersion(inputs, sharing.listPeers(inputs), pageConsumer);
+    }
+
+    private PageSharing.Inputs createInputs(VersionCalculator.ControlCut cut, StoredReadings readings) {
+        return calculator.createInputs(
+                cut,
+                readings,
+                findNewestVersion(
+                        cut.event().getEventId(), readings.parameters().resolveSource()));
+    }
+
     /** Runs {@code computation} after the waiting ones, on current state, if the event's inputs are intact. */
     private <T> T runExclusively(String eventId, Supplier<T> computation) {
         if (!canPublish() || attemptLock.getQueueLength() >= MAX_WAITING_REQUEST_COUNT) {
@@ -213,6 +243,7 @@ final class VersionPublisher implements AutoCloseable {
 
     /** Lets retention delete the readings that only events past {@code evidence_retention_days} depend on. */
     void releaseExpiredEvidence() {
+        sharing.expireInputs();
         if (settings.evidenceRetentionDays() == 0 || !canPublish() || !control.isClockConfirmed()) {
             return;
         }
@@ -258,10 +289,9 @@ final class VersionPublisher implements AutoCloseable {
                 attemptId,
                 previous == null ? List.of() : previous.stored().getPartRootsList(),
                 entry -> appendEntry(RegionResultEntry.newBuilder().setAddParts(entry)));
-        ComputedVersion content = calculator.computeVersion(
+        ComputedVersion content = computeVersion(
                 cut,
                 readings,
-                findNewestVersion(eventId, parameters.resolveSource()),
                 page -> parts.addPage(ByteString.copyFrom(page.root().asBytes()), page.content()));
         String rowsRoot = content.computeRowsRoot();
         if (previous != null

@@ -106,7 +106,8 @@ final class VerifierBenchmark {
             for (int run = 1; run <= 3; run++) {
                 long startCpuNanos = system.getProcessCpuTime();
                 Stopwatch stopwatch = Stopwatch.createStarted();
-                var computation = new VersionComputation(participants, readings, null, workers);
+                var computation =
+                        new VersionComputation(new LocalPages(participants, readings, null), workers, List.of());
                 long contentBytes = 0;
                 while (computation.hasMorePages()) {
                     contentBytes += computation.takePages().stream()

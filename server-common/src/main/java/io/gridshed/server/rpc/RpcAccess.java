@@ -34,6 +34,7 @@ final class RpcAccess {
                     .put("RegionReadingsService/CheckReadings", Caller.CENTER)
                     .put("RegionReadingsService/StoreReadings", Caller.CENTER)
                     .put("RegionResultsService/ComputeSummedLoad", Caller.CENTER)
+                    .put("RegionResultsService/ComputePage", Caller.SAME_SITE)
                     .putAll("RegionResultsService/ComputeView", Caller.CENTER, Caller.SAME_SITE)
                     .putAll("RegionResultsService/GetProof", Caller.CENTER, Caller.SAME_SITE)
                     .put("RegionResultsService/ListNewVersions", Caller.CENTER)

@@ -1,0 +1,69 @@
+package io.gridshed.region.results;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PagePassTest {
+    @Test
+    void repeatsThePagesOfPausedAndFailedPeers() {
+        var paused = new CompletableFuture<Void>();
+        var failed = new CompletableFuture<Void>();
+        var resumed = new CompletableFuture<Void>();
+        PageSource local =
+                createSource(() -> CompletableFuture.allOf(paused, failed).join());
+        PageSource pausedPeer = createSource(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        PageSource failedPeer = createSource(() -> {
+            failed.complete(null);
+            throw new IllegalStateException("The peer is down");
+        });
+        try (var workers = new ForkJoinPool(2);
+                PagePass<Integer> pass = createPass()) {
+            pass.startPass(local, workers, List.of(pausedPeer, failedPeer));
+
+            assertThat(IntStream.range(0, 100).map(pass::takeResult).toArray())
+                    .isEqualTo(IntStream.range(0, 100).toArray());
+        } finally {
+            resumed.complete(null);
+        }
+    }
+
+    @Test
+    void throwsALocalFailure() {
+        var failure = new IllegalStateException("A segment is corrupt");
+        try (var workers = new ForkJoinPool(2);
+                PagePass<Integer> pass = createPass()) {
+            pass.startPass(
+                    createSource(() -> {
+                        throw failure;
+                    }),
+                    workers,
+                    List.of());
+
+            assertThatThrownBy(() -> pass.takeResult(0)).isSameAs(failure);
+        }
+    }
+
+    private static PagePass<Integer> createPass() {
+        return new PagePass<>(100, (source, pageIndex) -> {
+            source.sumControls(pageIndex);
+            return pageIndex;
+        });
+    }
+
+    private static PageSource createSource(Runnable handleCall) {
+        return Reflection.newProxy(PageSource.class, (_, _, _) -> {
+            handleCall.run();
+            return List.of();
+        });
+    }
+}
