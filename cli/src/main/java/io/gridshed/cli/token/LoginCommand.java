@@ -17,6 +17,7 @@ import io.gridshed.client.operator.OperatorClient;
 import io.gridshed.server.cluster.ClusterLayout;
 import io.gridshed.server.node.SystemTimeSource;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -70,7 +71,8 @@ public final class LoginCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Checks.checkInput(port >= 0 && port <= 65_535, "--port=" + port + " must be from 0 to 65535");
         List<URI> nodes = connection.getNodes();
-        HttpServer server = HttpServer.create(new InetSocketAddress(ClusterLayout.LOOPBACK_ADDRESS, port), 0);
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral(ClusterLayout.LOOPBACK_ADDRESS), port), 0);
         server.start();
         try (OperatorClient client = SignOnFile.createAnonymousClient(nodes, connection.getAuthorityFile())) {
             SignOn.CodeRequest code = awaitCode(client, server);
