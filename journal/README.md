@@ -71,6 +71,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Which node pushes, and when](gateway-push.md)
 - [Gateway: when to refuse a device, and from which address to answer](gateway-refusals-and-addresses.md)
 - [Partitioned observations](partitioned-observations.md)
+- [Dividing a region's work among its nodes](region-partitions.md)
 - [One overload policy](overload-policy.md)
 - [Retries that sustain an overload](retry-collapse.md)
 - [Commands during a reconnect storm](reconnect-storm-commands.md)

@@ -1,7 +1,5 @@
 package io.gridshed.core.selection;
 
-import static io.gridshed.core.selection.CandidateTable.BLOCK_SIZE;
-
 import java.util.function.IntUnaryOperator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -20,19 +18,6 @@ public final class RankKeys implements IntUnaryOperator {
     public static RankKeys copyKeys(RoaringBitmap devices, IntUnaryOperator getRankKey) {
         var copy = new RankKeys(devices.isEmpty() ? 0 : devices.last() + 1);
         devices.forEach((int deviceIndex) -> copy.keys[deviceIndex] = getRankKey.applyAsInt(deviceIndex));
-        return copy;
-    }
-
-    static RankKeys fromTable(CandidateTable table) {
-        int blockCount = table.rankKeyBlocks().size();
-        while (blockCount > 0 && table.getRankKeyBlock(blockCount - 1).isEmpty()) {
-            blockCount--;
-        }
-        var copy = new RankKeys(blockCount * BLOCK_SIZE);
-        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-            int[] block = table.getRankKeyBlock(blockIndex).toArray();
-            System.arraycopy(block, 0, copy.keys, blockIndex * BLOCK_SIZE, block.length);
-        }
         return copy;
     }
 
