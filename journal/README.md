@@ -10,6 +10,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [What the correctness fixes after 0.2.0 cost](cost-of-the-fixes.md)
 - [Worst cases on separate machines](worst-cases.md)
 - [One node per machine](separate-machines.md)
+- [One region of 12M devices on separate machines](large-region.md)
 - [Fault audit with five voters and corrupt disks](five-voter-audit.md)
 - [Fault audit at 5M devices](final-audit.md)
 - [Fault audit on separate machines](fault-audit.md)
@@ -116,6 +117,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Accuracy of verified totals](verification-accuracy.md)
 - [Long rows stay whole](long-rows.md)
 - [What a result version stores](result-storage.md)
+- [Results are computed on all voters](results-on-all-voters.md)
 - [Results of hundreds of feeder events](small-results.md)
 - [Results after a rebuild or restore, and views](results-after-a-loss.md)
 

@@ -37,8 +37,7 @@ public final class FirstRoundBenchmark {
         for (int enrolledCount = 0; enrolledCount < deviceCount; enrolledCount += BATCH_SIZE) {
             region.enrollDevices(
                     Math.min(BATCH_SIZE, deviceCount - enrolledCount),
-                    (device, deviceIndex) -> device.setHomeId("h" + deviceIndex * 5L / 8)
-                            .setDeviceType(DEVICE_TYPES[random.nextInt(DEVICE_TYPES.length)])
+                    (device, deviceIndex) -> device.setDeviceType(DEVICE_TYPES[random.nextInt(DEVICE_TYPES.length)])
                             .setHomeId("h" + homeNumber.addAndGet(random.nextDouble(devicesPerHome) < 1 ? 1 : 0))
                             .setRatedWatts(random.nextInt(3000, 5000)));
         }
