@@ -61,7 +61,7 @@ final class HeldSeries {
     /** Passes the readings in the order of their runs' starts. Values shorter than the grid are summed, and missing unless they cover it. */
     void forEachReading(int gridSeconds, ReadingConsumer consumer) {
         runs.sort(Comparator.comparingLong(run -> run.startSeconds));
-        long sumEndSeconds = -1;
+        long sumEndSeconds = 0;
         long sum = 0;
         long revision = 0;
         int quality = 0;
@@ -78,6 +78,9 @@ final class HeldSeries {
                             run.quality,
                             run.revision);
                     continue;
+                }
+                if (sumEndSeconds / gridSeconds != startSeconds / gridSeconds) {
+                    passIncompleteSum(run.lineNumber, sumEndSeconds, gridSeconds, consumer);
                 }
                 boolean isFirst = startSeconds % gridSeconds == 0;
                 quality = isFirst
@@ -96,6 +99,16 @@ final class HeldSeries {
                             revision);
                 }
             }
+        }
+        if (!runs.isEmpty()) {
+            passIncompleteSum(runs.getLast().lineNumber, sumEndSeconds, gridSeconds, consumer);
+        }
+    }
+
+    private static void passIncompleteSum(long lineNumber, long endSeconds, int gridSeconds, ReadingConsumer consumer) {
+        if (endSeconds % gridSeconds != 0) {
+            consumer.acceptReading(
+                    lineNumber, endSeconds - endSeconds % gridSeconds, gridSeconds, 0, ValueStatus.MISSING, 0);
         }
     }
 

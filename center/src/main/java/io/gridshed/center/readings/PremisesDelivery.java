@@ -10,16 +10,24 @@ import io.gridshed.core.premises.proto.MeterRecord;
 import io.gridshed.core.premises.proto.PremisesBatch;
 import io.gridshed.core.readings.proto.CorrectionRecord;
 import io.gridshed.core.readings.proto.PremisesCommit;
+import io.gridshed.server.node.Futures;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.readings.proto.PremisesBatchReply;
 import io.gridshed.server.readings.proto.RegionPremisesServiceGrpc;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +43,8 @@ public final class PremisesDelivery {
     private final Map<String, Integer> batchCounts = new TreeMap<>();
     private final Map<String, PremisesBatchReply> repliesByRegion = new TreeMap<>();
     private long storedCount;
+
+    private record Call(String region, InputStream input, CompletableFuture<PremisesBatchReply> reply) {}
 
     /** @param correction null for an import */
     PremisesDelivery(NodeContext context, PremisesBatches batches, @Nullable CorrectionRecord correction) {
@@ -67,21 +77,41 @@ public final class PremisesDelivery {
         void reportProgress() throws IOException;
     }
 
+    /** Sends one batch at a time to each region, and to all regions at once. */
     void sendBatches(boolean isDryRun, ProgressListener progressListener) throws IOException {
-        for (String region : batches.getRegions()) {
-            InputStream input = batches.openBatches(region);
-            for (var next = PremisesBatch.newBuilder(); next.mergeDelimitedFrom(input); next.clear()) {
-                PremisesBatch batch = next.setImportId(importId)
-                        .setIsCorrection(correction != null)
-                        .setBatchNumber(batchCounts.merge(region, 1, Integer::sum) - 1)
-                        .build();
-                PremisesBatchReply reply =
-                        callRegion(context, region, stub -> isDryRun ? stub.checkBatch(batch) : stub.stageBatch(batch));
-                repliesByRegion.merge(region, reply, PremisesDelivery::addReplies);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Deque<Call> calls = new ArrayDeque<>();
+            for (String region : batches.getRegions()) {
+                startCall(region, batches.openBatches(region), isDryRun, executor)
+                        .ifPresent(calls::add);
+            }
+            for (Call call = calls.poll(); call != null; call = calls.poll()) {
+                PremisesBatchReply reply = Futures.awaitResult(call.reply());
+                startCall(call.region(), call.input(), isDryRun, executor).ifPresent(calls::add);
+                repliesByRegion.merge(call.region(), reply, PremisesDelivery::addReplies);
                 storedCount += isDryRun ? 0 : countReadings(reply);
                 progressListener.reportProgress();
             }
         }
+    }
+
+    private Optional<Call> startCall(String region, InputStream input, boolean isDryRun, Executor executor)
+            throws IOException {
+        var next = PremisesBatch.newBuilder();
+        if (!next.mergeDelimitedFrom(input)) {
+            return Optional.empty();
+        }
+        PremisesBatch batch = next.setImportId(importId)
+                .setIsCorrection(correction != null)
+                .setBatchNumber(batchCounts.merge(region, 1, Integer::sum) - 1)
+                .build();
+        return Optional.of(new Call(
+                region,
+                input,
+                CompletableFuture.supplyAsync(
+                        () -> callRegion(
+                                context, region, stub -> isDryRun ? stub.checkBatch(batch) : stub.stageBatch(batch)),
+                        executor)));
     }
 
     void commitImport() {

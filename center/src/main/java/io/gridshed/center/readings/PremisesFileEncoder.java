@@ -16,20 +16,26 @@ import io.gridshed.core.premises.proto.MeterRecord;
 import io.gridshed.core.premises.proto.SeriesChunk;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.protocol.message.ReadingChunk;
+import io.gridshed.server.node.Futures;
 import io.gridshed.server.readings.proto.PremisesBatchReply;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Groups the values of one file by meter, checks them against the grid and the registry, and adds them to the batches of regions. */
-final class PremisesFileEncoder implements MeterValueSink {
+/** Groups the values of one file by meter, checks them against the grid and the registry, and adds them to the batches of regions. A second thread encodes each group while the next is read. */
+final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     /** A file that is sorted by time has one short run per meter whenever this much is held. */
     private static final long MAX_HELD_BYTES = 16 << 20;
 
@@ -44,10 +50,13 @@ final class PremisesFileEncoder implements MeterValueSink {
     private final HomeRegions homeRegions;
     private final PremisesBatches batches;
     private final ReadingChunk.Builder chunk;
-    private final Map<MeterKey, List<HeldSeries>> heldSeries = new LinkedHashMap<>();
-    private final List<String> problems = new ArrayList<>();
+    private final ExecutorService encodingThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("premises-encoder").factory());
+    private final List<String> problems = new CopyOnWriteArrayList<>();
     private final long[] countByQuality = new long[ValueStatus.ACTUAL + 1];
     private final long[] wattHoursByChannel = new long[Channel.COUNT];
+    private Map<MeterKey, List<HeldSeries>> heldSeries = new LinkedHashMap<>();
+    private CompletableFuture<Void> encoding = CompletableFuture.completedFuture(null);
     private MeterKey selectedKey = new MeterKey("", "");
     private HeldSeries selectedSeries = new HeldSeries(0);
     private long selectedRevision;
@@ -71,9 +80,10 @@ final class PremisesFileEncoder implements MeterValueSink {
     }
 
     @Override
-    public void selectSeries(MeterKey meter, int seriesCode, long revision) throws IOException {
+    public void selectSeries(MeterKey meter, int seriesCode, long revision) {
         if (heldBytes > (meter.equals(selectedKey) ? 2 : 1) * MAX_HELD_BYTES) {
-            encodeHeldSeries();
+            Map<MeterKey, List<HeldSeries>> group = takeHeldSeries();
+            encoding = CompletableFuture.runAsync(() -> encodeGroup(group), encodingThread);
         }
         selectedKey = meter;
         selectedRevision = revision;
@@ -138,8 +148,8 @@ final class PremisesFileEncoder implements MeterValueSink {
     }
 
     /** Call it after the last value. */
-    void finishFile() throws IOException {
-        encodeHeldSeries();
+    void finishFile() {
+        encodeGroup(takeHeldSeries());
         if (countReadings() == 0) {
             throw new InvalidInputException(fileName
                     + ": the file has no reading of active electric energy, apart from missing and skipped ones");
@@ -180,25 +190,41 @@ final class PremisesFileEncoder implements MeterValueSink {
                         wattHoursByChannel[Channel.NET.getSeriesCode(0)]));
     }
 
+    @Override
+    public void close() {
+        encodingThread.close();
+    }
+
     private long countReadings() {
         return countByQuality[ValueStatus.ACTUAL] + countByQuality[ValueStatus.ESTIMATED] + rejectedCount;
     }
 
-    private void encodeHeldSeries() throws IOException {
-        for (var held : heldSeries.entrySet()) {
+    /** Waits for the previous group, and throws its failure. */
+    private Map<MeterKey, List<HeldSeries>> takeHeldSeries() {
+        Futures.awaitResult(encoding);
+        Map<MeterKey, List<HeldSeries>> group = heldSeries;
+        heldSeries = new LinkedHashMap<>();
+        heldBytes = 0;
+        return group;
+    }
+
+    private void encodeGroup(Map<MeterKey, List<HeldSeries>> group) {
+        for (var held : group.entrySet()) {
             var encoder = new KeyEncoder(held.getKey());
             held.getValue().forEach(encoder::encodeSeries);
             for (MeterReadings.Builder meter : encoder.meters.values()) {
-                batches.addMeter(
-                        meter.build(),
-                        meter.getHomes().getPeriodsList().stream()
-                                .flatMap(period -> homeRegions.listRegions(period.getHomeId()).stream())
-                                .distinct()
-                                .toList());
+                try {
+                    batches.addMeter(
+                            meter.build(),
+                            meter.getHomes().getPeriodsList().stream()
+                                    .flatMap(period -> homeRegions.listRegions(period.getHomeId()).stream())
+                                    .distinct()
+                                    .toList());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
         }
-        heldSeries.clear();
-        heldBytes = 0;
     }
 
     private void addProblem(Supplier<String> problem) {

@@ -168,6 +168,20 @@ class PremisesMetersTest {
     }
 
     @Test
+    void sumsShortValuesAndReportsIncompleteSumsAsMissing() throws IOException {
+        registerMeters("f,fine,a");
+        String[] rows = IntStream.of(0, 1, 3, 4, 5, 7, 8, 9)
+                .mapToObj(index -> "f,%s,300,10".formatted(start.plusSeconds(300L * index)))
+                .toArray(String[]::new);
+
+        assertThat(cluster.runForJson("readings import", writeReadings(rows))
+                        .get("missing_count")
+                        .asInt())
+                .isEqualTo(3);
+        assertThat(listNetValues("fine")).containsExactly(30);
+    }
+
+    @Test
     void givesStoredReadingsToTheHomeOfACorrectedPeriod() throws IOException {
         registerMeters("c,first,a");
         cluster.runForJson(
