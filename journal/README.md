@@ -106,6 +106,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [The reading store: sorted segment files, not RocksDB](reading-store.md)
 - [Readings of moved devices, and chunks that cannot be stored](moved-readings.md)
 - [Meter files](meter-files.md)
+- [Premises meters](premises-meters.md)
 - [Faulty meters](faulty-meters.md)
 - [The default verification method](default-verification-method.md)
 - [Control groups that are small or have no history](small-control-groups.md)
