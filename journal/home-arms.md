@@ -45,3 +45,21 @@ The guess that three column reads per rank would cost 4 ms was wrong. The keys t
 
 The source is part of a version's method, in the event's one chain. A second chain would have needed its own collection, restatement and recovery.
 The verifier runs unchanged on a row per home, on the meters' grid.
+
+The [closed-loop runs](../docs/verification-methods.md#against-the-simulators-truth) have 1.5 devices per home, 0.8 kW of other load, solar on a fifth of the homes, 900 s meters and no baseline days.
+Their first seeds are 9200001, 9100001 and 9400001. The goal of a 5% margin was missed by the 16-minute event, even with 300,000 devices.
+The one-hour event was added after that, and its fleet was sized from a margin of 7.2% at 60,000 devices. Baseline days or a pre-event covariate may narrow the margin; neither was tried.
+
+`PlaceboStudy` on the 17 Ausgrid and 22 SGSC homes, without repeating any, covered zero in 91.5-96.2% of 2,000 randomizations, with 4 or half of the homes as controls, with and without added solar.
+The skewness factor was calibrated on the same data sets.
+
+## Control
+
+`FieldStudy field 100000 11 14`, four seeds:
+
+| Devices per home | Minutes within 2% | Within 5% | Highest peak | Selected devices | Sampling margin |
+|---|---|---|---|---|---|
+| 1 | 100 of 120 | 118 | 105.5% | 9.0% | 2.7% |
+| 1.5 (`homes`) | 94 of 120 | 120 | 103.6% | 10.6% | 2.8% |
+
+A home brings its low-yield devices along, so the same target commands a sixth more devices.
