@@ -142,3 +142,38 @@ as well as one at a time in the largest region, so we widened both without findi
 
 Exporting 5M credentials with one bootstrap node (383 MB) took 7.4-9.6 s on the busy machine, with 2.8 s of CPU on the server and 11-13 s in the client. With five nodes a row
 has about 136 bytes, which is 11 s of one machine's link. gzip at level 1 leaves 25 bytes, or 2 s, for about 1 µs per row (zlib on 500,000 generated rows). CSV exports now use it. It has not been timed on separate machines.
+
+## Toward 750,000 devices a second
+
+**The target is missed: 282,000 a second at 5M, and 266,000 at 50M.** The check and the commit run one after the other, so each would need 1.5M a second.
+
+`benchmarks/center_scale.py DIRECTORY` without its restarts: 5M devices, three center nodes and four regions of one node, no AOT cache, on a 32-core AMD EPYC virtual machine.
+The commits ran in turn. Times are from the command to its exit. The virtual CPUs waited 3-23 s for their host in a run of f5ea7f3c, and 29 s or more in one of 9082dfa6.
+
+| Seconds | f5ea7f3c | 9082dfa6 |
+|---|---|---|
+| Import | 21.4, 19.3, 20.5 | 17.5, 17.7, 18.5 |
+| Import of one further row | 6.6, 5.6, 6.5 | 2.9, 3.0, 3.0 |
+| Credentials of the largest region; the loss is not traced | 6.6, 5.8, 5.7 | 7.2, 7.4, 7.2 |
+
+| Change | Its own gain, one run each on a loaded machine |
+|---|---|
+| A batch is decoded into columns, and each is appended in one loop | The center's apply at 24M devices: 2.5 to 0.8 µs of CPU per device |
+| A region's message is packed from the table, without records | 0.86 to 0.47 µs |
+| Blocks of lines are tokenized in parallel. A cut within quotes makes the CSV library fail, and those lines join the next block, so no second tokenizer exists | Not timed alone. Tokenizing had been 58% of the request thread's samples |
+| The check of spellings hashes each distinct name once, in parallel, instead of building every device's record | The second row above. It still scans the directory |
+
+We expected these to halve the import. They gained 14% against f5ea7f3c, which still had a parallel splitter, and a whole run took 7% more CPU time. The final code was not profiled in a cluster.
+The compilation in eight cold JVMs, and the window of three batches per region, are the next suspects.
+
+### 50M devices
+
+One run of `scenarios/national-event.yaml` at 9082dfa6 on that machine, with three center nodes, 2M connected devices, no history, and the 2,000 feeder events submitted within 50 s.
+**A timeout of our own ended it 6 s before the center's power cut, so it has no restart, cancel, status latency or checked history.**
+
+| Step | Result |
+|---|---|
+| Import of one file | 188 s, of which about 106 s were the commit. A center node started an election meanwhile, for a silent leader; the cause is not traced |
+| Emergency | Acknowledged after 339 ms. 460,950 of 512,957 devices were counted as confirmed after 3.7 s |
+
+With 30 nodes in a region on separate machines of 500 Mbit/s, an import at c5b6b9e5 ran at about 45,000 a second. The leader sends each batch 29 times.

@@ -67,3 +67,18 @@ other sites open while the log catches up. Neither was measured alone.
 
 Netty initializes Bouncy Castle to read a key (0.15 s), and Protocol Buffers builds its descriptors during the restore (0.13 s). The device and RPC servers start after the restore,
 although they could overlap it; they already overlap the election.
+
+## Large directories
+
+Restoring a center's snapshot of 24M devices and 25,000 feeders (735 MB) took 8.9 s at db783f09, 3.3 s at ecc16c5a, and 4.4 s under a higher load just before 9082dfa6.
+Each is one run of the state machine alone, with five processors of a loaded machine, a warm page cache, no exemptions and no checksum. No whole restart was timed on a quiet machine.
+
+| Option | Verdict |
+|---|---|
+| All cores fill one hash table, with compare-and-set | Chosen. The hash function stays outside the stored format |
+| A feeder's devices stay a list until a query needs their bitmap | Chosen, and timed only together with the first |
+| Store the hash slots and indexes | Not built. They would about double the file |
+| Load the directory in the background, under the one log | Not built. Exemptions are indexed by directory index, so their coverage would have to load with it, and the replay of one exemption would wait for both |
+| A separate log for the directory | Not built. Exemptions, moves and enrollments share one ordered outbox per region, and the archive, a restore and the migration would each need a consistent cut of two logs |
+
+A cancel therefore still waits for the whole directory after a restart, and for up to five batches during an import.
