@@ -69,6 +69,7 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Gateway roofline](gateway-roofline.md)
 - [Gateway threads, and the first profiles](gateway-profiling.md)
 - [The datagram path](datagram-path.md)
+- [Server CPU per device](server-cost.md)
 - [Which node pushes, and when](gateway-push.md)
 - [Gateway: when to refuse a device, and from which address to answer](gateway-refusals-and-addresses.md)
 - [Partitioned observations](partitioned-observations.md)
