@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,9 +69,7 @@ class ApprovalTest {
         String command = formatCreation("large", 11) + " --idempotency-key large";
         String approvalId = holdRequest(command);
         assertThat(cluster.runCli("event approve", approvalId).out()).contains("refused", "a different person");
-        cluster.stopSite("center");
-        cluster.startSite("center");
-        cluster.awaitRegions();
+        restartCenter(cluster.directory.readConfig());
         assertThat(holdRequest(command)).isEqualTo(approvalId);
         assertThat(cluster.runCli("event list --site north").out()).doesNotContain("large");
 
@@ -126,6 +125,22 @@ class ApprovalTest {
     }
 
     @Test
+    void refusesARequestThatNobodyApprovesInTime() throws IOException {
+        ClusterConfig config = cluster.directory.readConfig();
+        restartCenter(config.withSettings("approval", Map.of("threshold_mw", 10, "timeout", "PT0.001S")));
+        String command = formatCreation("late", 11) + " --idempotency-key late";
+        try {
+            Awaitility.await()
+                    .atMost(InProcessCluster.TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.runCli(command).out()).contains("refused", "timeout"));
+            assertThat(cluster.runCli("audit list").out()).containsPattern("timeout +reject_request");
+        } finally {
+            restartCenter(config);
+        }
+    }
+
+    @Test
     void letsOnlyAGridOperatorExceedTheThresholdByOpenAdr() throws Exception {
         String gridOperator = createToken("iso", "openadr");
         String programId = Mappers.JSON
@@ -170,6 +185,13 @@ class ApprovalTest {
                 .containsPattern("admin +override_approval.*Frequency is falling");
         assertThat(callCenter(Files.readString(approverToken), "/metrics").out())
                 .contains("gridshed_center_approvals_overridden 1.0");
+    }
+
+    private void restartCenter(ClusterConfig config) throws IOException {
+        cluster.stopSite("center");
+        cluster.directory.writeConfig(config);
+        cluster.startSite("center");
+        cluster.awaitRegions();
     }
 
     private static String formatCreation(String eventId, int targetMw) {
