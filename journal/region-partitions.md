@@ -62,6 +62,25 @@ The simulator lagged by up to 27 s in that run, and its history had two violatio
 
 A shard now visits its own devices if they are fewer than the changed ones. Equal pages of a column are shared, and the identifier tables fill to three quarters.
 
+## Whole runs
+
+`large-region.yaml` on one machine, with six voters per cell, no history upload, and events at 15 and 60 s around a cancel at 33 s. Each row ran once, with 0 violations.
+**Both targets are missed**, and no pair of rows is a controlled comparison.
+
+| Processes | Devices | Commit | µs per command: event, cancel, event | p95, s | Resident GB: voter; non-voter |
+|---|---|---|---|---|---|
+| 6 | 0.8M | efb12c02 | 93, 22, 32 | 3.4, 1.9, 1.5 | 0.73 |
+| 6 | 0.8M | e2556b6a | 75, 55, 43 | 2.7, 1.8, 1.4 | 0.79 |
+| 12 | 0.8M | efb12c02 | 86, 66, 55 | 2.1, 6.4, 1.8 | 0.65; 0.64 |
+| 12 | 0.8M | e2556b6a | 120, 19, 41 | 6.4, 2.8, 1.4 | 0.73; 0.65 |
+| 12, as two cells: design (b) | 0.8M | e2556b6a | 88, -8, 18 | 7.2, 2.7, 2.3 | 0.64 |
+| 30 | 2M | db783f09 | 186, 123, 180 | 3.2, 1.9, 2.3 | 0.87; 0.83 |
+| 30 | 3M | 1e4e7e8a | 106, 69, 108 | 2.7, 2.6, 2.9 | 1.06; 0.91 |
+
+The first five ran at load averages of 25 to 170, which is too noisy to choose between the designs. The last two had a machine to themselves, but its host delayed the first,
+and their fleets differ: a larger one divides the fixed costs among more commands. **Memory did not fall**; the later commits also keep a rank key per device.
+A non-voter grows by roughly 120 bytes per device, judged from runs of different shapes. The longer digest interval of df57e0b7 has not been measured on 30 processes.
+
 ## What failed
 
 - Intersecting the changed devices with a shard's allocated 528 bytes per change, which `AllocationTest` refused.
