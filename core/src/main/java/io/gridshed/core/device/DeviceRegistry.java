@@ -120,7 +120,7 @@ public interface DeviceRegistry {
 
     DeviceRecord getDeviceRecord(int deviceIndex);
 
-    /** Returns the home, feeder and metering with which the event curtailed the device, or else its present ones. */
+    /** Returns the home, feeder and metering that the device had in the event, in either arm, or else its present ones. */
     DeviceRecord getCurtailedRecord(String eventId, int deviceIndex);
 
     /** Returns the devices, owned or not, that had the event's feeders, or else its substations, when it began. */

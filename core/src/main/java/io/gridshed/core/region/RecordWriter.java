@@ -3,9 +3,10 @@ package io.gridshed.core.region;
 import io.gridshed.core.device.CurtailedRecords;
 import io.gridshed.core.region.proto.CurtailedRecord;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.SealedEventKey;
+import io.gridshed.core.selection.EventDesigns;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,8 @@ final class RecordWriter {
 
     private final RegionData data;
     private final EntryContext context;
-    private @Nullable List<RegionEvent> recentEvents;
+    private @Nullable Map<String, RoaringBitmap> participantsByEventId;
     private boolean hasSavedScopes;
-    private final Map<Integer, Map<String, RoaringBitmap>> sealedMembershipsByPage = new HashMap<>();
-    private final Map<String, Boolean> isRecentByEventId = new HashMap<>();
 
     RecordWriter(RegionData data, EntryContext context) {
         this.data = data;
@@ -55,40 +54,39 @@ final class RecordWriter {
 
     private void saveRecord(int deviceIndex, DeviceRecord earlier) {
         CurtailedRecords records = data.devices.getCurtailedRecords();
-        if (recentEvents == null) {
-            recentEvents =
-                    data.events.getEvents().stream().filter(this::isRecent).toList();
+        if (participantsByEventId == null) {
+            participantsByEventId = findRecentParticipants();
             records.removeEvents(eventId -> data.events
                     .getHistory()
                     .findSummary(eventId)
                     .map(this::isExpired)
                     .orElse(true));
         }
-        Stream.concat(
-                        recentEvents.stream()
-                                .filter(event -> event.selectedDevices().contains(deviceIndex))
-                                .map(RegionEvent::getEventId),
-                        streamRecentSealedEventIds(deviceIndex))
-                .forEach(eventId -> records.addRecord(CurtailedRecord.newBuilder()
+        participantsByEventId.forEach((eventId, participants) -> {
+            if (participants.contains(deviceIndex)) {
+                records.addRecord(CurtailedRecord.newBuilder()
                         .setEventId(eventId)
                         .setDeviceIndex(deviceIndex)
                         .setDevice(earlier)
-                        .build()));
+                        .build());
+            }
+        });
     }
 
-    private Stream<String> streamRecentSealedEventIds(int deviceIndex) {
-        EventHistory history = data.events.getHistory();
-        return sealedMembershipsByPage
-                .computeIfAbsent(
-                        deviceIndex / EventProjection.PAGE_SIZE,
-                        pageIndex ->
-                                history.getSealedEvents().readPage(pageIndex, context.timeMillis() - RETENTION_MILLIS))
-                .entrySet()
-                .stream()
-                .filter(entry -> EventProjection.isSelected(entry.getValue(), deviceIndex))
-                .map(Map.Entry::getKey)
-                .filter(eventId -> isRecentByEventId.computeIfAbsent(
-                        eventId, _ -> isRecent(history.findSummary(eventId).orElseThrow())));
+    /** Returns both arms of each recent event, because controls are paid too. */
+    private Map<String, RoaringBitmap> findRecentParticipants() {
+        SealedEvents sealed = data.events.getHistory().getSealedEvents();
+        Map<String, RoaringBitmap> participants = new HashMap<>();
+        Stream.concat(
+                        data.events.getEvents().stream(),
+                        sealed.streamKeys(context.timeMillis() - RETENTION_MILLIS, Long.MAX_VALUE)
+                                .filter(SealedEventKey::getHasSelection)
+                                .map(sealed::loadEvent))
+                .filter(event -> isRecent(event) && !event.selectedDevices().isEmpty())
+                .forEach(event -> participants.put(
+                        event.getEventId(),
+                        RoaringBitmap.or(event.selectedDevices(), EventDesigns.findCandidates(event.design()))));
+        return participants;
     }
 
     private boolean isRecent(RegionEvent event) {

@@ -3,8 +3,11 @@ package io.gridshed.core.selection;
 import com.google.common.collect.Iterables;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.dispatch.proto.LateSurvey;
+import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.RoundEntryOrBuilder;
 import java.util.List;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Adds late strata to an event's design, and removes them again for a view of the past. */
 public final class EventDesigns {
@@ -27,6 +30,16 @@ public final class EventDesigns {
                         .addAllStratumBitPlanes(lateDesign.getStratumBitPlanesList())
                         .setHoldout(lateDesign.getHoldout()))
                 .build();
+    }
+
+    /** Returns a new bitmap of the members of all strata. */
+    public static RoaringBitmap findCandidates(EventDesign design) {
+        return RoaringBitmap.or(Stream.concat(
+                        design.getStratumBitPlanesList().stream(),
+                        design.getLateSurveysList().stream()
+                                .flatMap(survey -> survey.getStratumBitPlanesList().stream()))
+                .map(Bitmaps::decodeBitmap)
+                .iterator());
     }
 
     /** Returns {@code design} without the strata that were added after {@code controlIndex}. */

@@ -314,6 +314,28 @@ class ResultParticipantsTest {
         assertThat(getParticipant("B").homeId()).isEqualTo("third");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheHomeAndProgramThatAControlHadInTheEvent(boolean isSealed) {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 4, 1);
+        advanceTo(toMillis(3000));
+        if (isSealed) {
+            region.applyEntry(
+                    entry -> entry.getSealEventsBuilder().addEventIds("A").setReadingIntervalSeconds(60));
+            assertThat(region.state.getEvents()).isEmpty();
+        }
+        region.enrollDevices(List.of(RegionFixture.createDevice(0)
+                .setHomeId("second")
+                .setProgram("other")
+                .build()));
+
+        Participant control = getParticipant("A");
+        assertThat(control.treated()).isFalse();
+        assertThat(control.homeId()).isEqualTo("h0");
+        assertThat(control.program()).isEqualTo(RegionFixture.createDevice(0).getProgram());
+    }
+
     private static TransferRecord releaseFromSource(RegionFixture source, long timeMillis) {
         source.intervalSeconds = 60;
         source.advanceTo(timeMillis);
