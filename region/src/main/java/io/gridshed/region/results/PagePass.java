@@ -27,6 +27,7 @@ final class PagePass<T> implements AutoCloseable {
     private final int pageCount;
     private final BiFunction<PageSource, Integer, T> computePage;
     private final Map<Integer, CompletableFuture<T>> resultsByPage = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
     // Guarded by this.
     private final NavigableSet<Integer> pagesAtPeers = new TreeSet<>();
     private int nextPageIndex;
@@ -62,11 +63,13 @@ final class PagePass<T> implements AutoCloseable {
         }
     }
 
-    /** Starts no further page. */
+    /**
+     * Starts no further page. Acquires no lock: workers still enter the monitor after the last result, and a simulated
+     * caller must not block on a thread outside the simulation.
+     */
     @Override
-    public synchronized void close() {
-        nextPageIndex = pageCount;
-        pagesAtPeers.clear();
+    public void close() {
+        isClosed = true;
     }
 
     private void runWorker(PageSource local) {
@@ -97,6 +100,9 @@ final class PagePass<T> implements AutoCloseable {
     }
 
     private synchronized @Nullable Integer claimLocalPage() {
+        if (isClosed) {
+            return null;
+        }
         if (nextPageIndex == pageCount) {
             return pagesAtPeers.pollFirst();
         }
@@ -104,7 +110,7 @@ final class PagePass<T> implements AutoCloseable {
     }
 
     private synchronized @Nullable Integer claimRemotePage() {
-        if (nextPageIndex == pageCount) {
+        if (isClosed || nextPageIndex == pageCount) {
             return null;
         }
         pagesAtPeers.add(nextPageIndex);

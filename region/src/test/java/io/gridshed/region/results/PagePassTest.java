@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,30 @@ class PagePassTest {
 
             assertThatThrownBy(() -> pass.takeResult(0)).isSameAs(failure);
         }
+    }
+
+    @Test
+    void closesWhileAnotherThreadHoldsTheMonitor() {
+        PagePass<Integer> pass = createPass();
+        synchronized (pass) {
+            assertThat(CompletableFuture.runAsync(pass::close, Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofSeconds(10));
+        }
+    }
+
+    @Test
+    void startsNoPageAfterClose() {
+        var callCount = new AtomicInteger();
+        PagePass<Integer> pass = createPass();
+        PageSource local = createSource(() -> {
+            callCount.incrementAndGet();
+            pass.close();
+        });
+        try (var workers = new ForkJoinPool(1)) {
+            pass.startPass(local, workers, List.of());
+        }
+
+        assertThat(callCount).hasValue(1);
     }
 
     private static PagePass<Integer> createPass() {
