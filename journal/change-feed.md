@@ -20,3 +20,7 @@ Each is one compare-and-set or one ordering in a single log, so neither has a Sp
 | All homes in scope | Without the exempt ones | The difference discloses medical exemptions |
 | A sequence is at least the time in milliseconds | A counter that waits for the archive | A cancel's notice must not depend on the archive, and a restored counter would make readers skip changes |
 | A secret per webhook | The center's Ed25519 key | HMAC is what receivers' libraries verify |
+
+## Measured
+
+In one run of `fault-tests/webhook_delivery.py`, the receiver got all 500,002 notifications for 100,000 homes, 19 s after its outage of 300 s. A leader's SIGKILL during the backlog repeated one request of 10,000.

@@ -26,3 +26,20 @@ A node claims a run with the next attempt number, and a page counts only if its 
 | A rate starts now by default | Since the first event | A utility that has paid earlier events from statements would pay them again |
 
 A first draft derived season credits only from the events before `--to`, so a run with an earlier `--to` would have taken back later events' credits.
+
+## Markets
+
+The first design filtered a view's device rows by member. That selects each home's own highest days, which biases the sum upward. The region now sums the members first, and applies the baseline once.
+
+## Measured
+
+One run each, on 6 cores shared with builds. The first preceded the support of premises results.
+
+| Run | Result |
+|---|---|
+| `payment_ledger.py`: 114,356 accounts, 15 events, three center nodes | All 1,584,776 amounts equal the independent script's, after a leader's SIGKILL in the run, a restatement, late changes of occupant, and a restore of the center. The repeated run has no line |
+| The same, a run of 92 s | A cancel took a median of 0.428 s and at most 0.584 s (165 cancels), against 0.429 s and 0.532 s before it (30) |
+| `LedgerBenchmark DIRECTORY 3000000`, 1 GB of heap, no network | 6M lines in 38 s and 3,694 entries. An entry holds the state for a median of 0.17 ms, 7.7 ms at p99, and at most 345 ms; the cause of that maximum was not examined |
+
+The first run failed one check: 4,482 of 49,500 homes that had opted out immediately before an event were paid for it. In a repetition with three events, all such rows were controls.
+The probable cause is the cached survey, whose stale candidates are checked only when a round selects them. The ledger assumed that a row proves eligibility. At 10,000 devices, where a survey expires sooner, the check held.
