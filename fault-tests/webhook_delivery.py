@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks that a receiver on loopback gets every notification, despite its outage, leader failures and a second receiver that hangs.
+"""Checks that a receiver on loopback gets every notification, despite its outage, leader failures and a receiver that hangs.
 
 Usage: HOME_COUNT=100000 OUTAGE_S=300 webhook_delivery.py LAUNCHER
 """
