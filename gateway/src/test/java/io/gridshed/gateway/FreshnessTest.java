@@ -135,6 +135,27 @@ class FreshnessTest {
         assertThat(cell.transmissions).isNotEmpty().allMatch(transmission -> transmission.findCommand() == null);
     }
 
+    @Test
+    void releasesRebootedDevicesWhileClockIsInvalid() {
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(3000);
+        cell.nodes.forEach(node -> node.control.isClockValid = false);
+        cell.lossProbability = 1;
+        cell.log.cancelEvent();
+        cell.runFor(20_000);
+        assertThat(cell.countCurtailingDevices()).isPositive();
+
+        cell.lossProbability = 0;
+        cell.devices.forEach(device -> {
+            device.appliedTimeMillis = -1;
+            device.bootAgent(cell.clock.getElapsedMillis());
+        });
+        cell.runFor(10_000);
+
+        assertThat(cell.devices).allMatch(device -> device.appliedTimeMillis != -1, "has applied the release");
+        assertThat(cell.countCurtailingDevices()).isZero();
+    }
+
     /** A reader takes the last measurement of a device that has confirmed a ramp for its present state. */
     @Test
     void recordsNoConfirmationWithoutItsMeasurementWhileClockIsInvalid() {

@@ -142,6 +142,9 @@ final class SyncResponder {
             if (hasBarrier && trySendReply(sync, barrier, isSendWindowOpen, regionTimeMillis, nowMillis)) {
                 pendingSyncPool.returnObject(sync);
             } else if (isExpired) {
+                if (!isClockValid) {
+                    pushMissingRelease(sync);
+                }
                 sendUnavailable(sync.responder);
                 pendingSyncPool.returnObject(sync);
             } else {
@@ -186,8 +189,7 @@ final class SyncResponder {
             return false;
         }
         StatusView status = request.status();
-        state.readNextState(
-                deviceIndex, status.getAppliedEpoch() == shadows.getEpoch(deviceIndex) ? status.getAppliedIndex() : 0);
+        readNextState(sync);
         if (!isOwned && !needsRelease(deviceIndex, status) && trySendRedirect(sync)) {
             return true;
         }
@@ -218,6 +220,24 @@ final class SyncResponder {
             pushes.handleReplySent(slot);
         }
         return true;
+    }
+
+    /** A reply needs region time, which a cell with disagreeing clocks lacks for as long as that lasts. A pushed release needs none. */
+    private void pushMissingRelease(PendingSync sync) {
+        int slot = slots.getSlot(sync.deviceIndex);
+        readNextState(sync);
+        if (!state.isCurtailment()
+                && needsRelease(sync.deviceIndex, sync.request.status())
+                && !pushes.isPushImminent(slot)) {
+            pushes.handleCommandChange(slot);
+        }
+    }
+
+    private void readNextState(PendingSync sync) {
+        StatusView status = sync.request.status();
+        state.readNextState(
+                sync.deviceIndex,
+                status.getAppliedEpoch() == shadows.getEpoch(sync.deviceIndex) ? status.getAppliedIndex() : 0);
     }
 
     /** Only the primary sends a list. Two nodes may disagree on it, and a device may sync with both after each change. */
