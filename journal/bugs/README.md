@@ -294,8 +294,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [`token list` failed permanently after a restore](token-list-after-restore.md)
 - [Open seeds of the deterministic simulation](open-seeds.md)
 
-What became of each untried suspicion is listed by area: [access](../leads-of-access.md), [console](leads-of-console.md), [dispatch](leads-of-dispatch.md), [openadr](leads-of-openadr.md), [operations](leads-of-operations.md), [registry](leads-of-registry.md), [replication](leads-of-replication.md), [results](leads-of-results.md).
-A second reader has [reviewed the changed checks](../review-of-changed-checks.md). The independent tests' [scripts and their results](independent-scripts.md) are listed too.
+What became of each untried suspicion is listed by area: [access](../leads-of-access.md), [console](../leads-of-console.md), [dispatch](leads-of-dispatch.md), [openadr](leads-of-openadr.md), [operations](leads-of-operations.md), [registry](leads-of-registry.md), [replication](leads-of-replication.md), [results](leads-of-results.md).
+A second reader has [reviewed the changed checks](../review-of-changed-checks.md). The independent tests' [scripts and their results](../independent-scripts.md) are listed too.
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)
 - [An exemption of a curtailed charger was acknowledged after a restore](equipment-exemption-after-restore.md)
