@@ -22,5 +22,6 @@ Only what spans pages must agree, so a request has its hash, and a voter whose h
 
 ## Result
 
-`SharedPagesTest` publishes a version of 60,000 rows with two peers, and gets the same rows and totals without them. **The gain is not measured.** The roofline is the number of voters,
+`SharedPagesTest` publishes a version of 60,000 rows with two peers, and gets the same rows and totals without them. On [six voters of 8 cores](large-region.md), `results view` of 11.05M rows with two hours of history took 31.5 s, or 350,000 rows a second, in one run.
+A view commits no rows, and the leader was not timed alone, so **this change's own gain is not measured.** The roofline is the number of voters,
 until the leader's link limits it: it sends 48 bytes per row to each follower. The deterministic simulation's fleets are too small to share a version.
