@@ -8,6 +8,7 @@ import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.ControlEntry;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.replication.AppliedEntry;
 import io.gridshed.simulator.deterministic.runtime.Coverage;
@@ -40,6 +41,9 @@ final class ControlLogObserver {
             presenceLogIndex = applied.index();
         } else if (entry.hasEventSpec()) {
             checkApproval(entry.getEventSpec());
+            if (result.getRejection() == Rejection.REJECTION_NONE) {
+                context.model().events.addDelivery(region, entry.getTimeMillis(), entry.getEventSpec());
+            }
         }
     }
 

@@ -9,12 +9,15 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.gridshed.client.operator.TargetStep;
+import io.gridshed.core.region.proto.EventSpec;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** When events end and pause, and what is cancelled. A cancel is final in each region where it is in effect. */
@@ -24,6 +27,9 @@ public final class EventModel {
 
     private record Schedule(long sentMicros, RangeSet<Long> gapMillis) {}
 
+    private record RegionalEvent(String region, String eventId) {}
+
+    private final Map<RegionalEvent, NavigableMap<Long, RangeSet<Long>>> gapsByDeliveryMillis = new HashMap<>();
     private final ListMultimap<String, Schedule> schedulesByEventId = ArrayListMultimap.create();
     private final List<Cancel> cancels = new ArrayList<>();
 
@@ -61,14 +67,35 @@ public final class EventModel {
     public void addSchedule(long sentMicros, String eventId, @Nullable List<TargetStep> steps) {
         RangeSet<Long> gaps = TreeRangeSet.create();
         for (TargetStep step : requireNonNullElse(steps, List.<TargetStep>of())) {
-            Range<Long> remainder = Range.atLeast(step.start().toEpochMilli());
-            if (step.targetMw() == 0) {
-                gaps.add(remainder);
-            } else {
-                gaps.remove(remainder);
-            }
+            applyStep(gaps, step.start().toEpochMilli(), step.targetMw());
         }
         schedulesByEventId.put(eventId, new Schedule(sentMicros, gaps));
+    }
+
+    /** Records a revision that {@code region} committed at {@code timeMillis}. */
+    public void addDelivery(String region, long timeMillis, EventSpec spec) {
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        spec.getStepsList().forEach(step -> applyStep(gaps, step.getStartMillis(), (double) step.getWatts()));
+        gapsByDeliveryMillis
+                .computeIfAbsent(new RegionalEvent(region, spec.getEventId()), _ -> new TreeMap<>())
+                .put(timeMillis, gaps);
+    }
+
+    private static void applyStep(RangeSet<Long> gaps, long startMillis, double target) {
+        if (target == 0) {
+            gaps.add(Range.atLeast(startMillis));
+        } else {
+            gaps.remove(Range.atLeast(startMillis));
+        }
+    }
+
+    /** Returns whether the gaps of the revisions that {@code region} had during {@code millis} together cover it. */
+    boolean isInDeliveredGap(String region, String eventId, Range<Long> millis) {
+        var deliveries = gapsByDeliveryMillis.getOrDefault(new RegionalEvent(region, eventId), new TreeMap<>());
+        long firstMillis = requireNonNullElse(deliveries.floorKey(millis.lowerEndpoint()), millis.lowerEndpoint());
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        deliveries.subMap(firstMillis, millis.upperEndpoint()).values().forEach(gaps::addAll);
+        return gaps.encloses(millis);
     }
 
     /** Returns whether the gaps of the requests that were sent before the end of {@code millis} together cover it. */

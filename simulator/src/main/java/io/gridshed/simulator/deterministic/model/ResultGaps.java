@@ -10,21 +10,25 @@ import java.util.Map;
  */
 final class ResultGaps {
     private final EventModel events;
+    private final String region;
     private final String eventId;
     private final Map<Long, Boolean> isGapByStartMillis = new HashMap<>();
 
-    ResultGaps(EventModel events, String eventId) {
+    ResultGaps(EventModel events, String region, String eventId) {
         this.events = events;
+        this.region = region;
         this.eventId = eventId;
     }
 
     /** Adds an interval of one treated device. */
     void addInterval(Range<Long> millis, boolean isExcluded) {
         isGapByStartMillis.merge(
-                millis.lowerEndpoint(), isExcluded && events.mayBeInGap(eventId, millis), Boolean::logicalAnd);
+                millis.lowerEndpoint(),
+                isExcluded && events.mayBeInGap(eventId, millis) && events.isInDeliveredGap(region, eventId, millis),
+                Boolean::logicalAnd);
     }
 
-    /** Returns whether a request had asked for a gap in the interval, and the result excludes it for every treated device. */
+    /** Returns whether a requested gap was in force in the region during the interval, and the result excludes it for every treated device. */
     boolean isGap(long startMillis) {
         return isGapByStartMillis.getOrDefault(startMillis, false);
     }

@@ -121,7 +121,7 @@ public final class ResultModel {
                 new HashSet<>(),
                 new LinkedHashSet<>(),
                 new LinkedHashSet<>(),
-                new ResultGaps(events, manifest.eventId()));
+                new ResultGaps(events, manifest.region(), manifest.eventId()));
         contents.put(version, content);
         long startMillis = manifest.parameters().windowStart().toEpochMilli();
         long intervalMillis = manifest.parameters().intervalSeconds() * 1000L;
