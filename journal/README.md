@@ -5,6 +5,7 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Audits and runs at scale
 
+- [Audit of payments, premises meters and access](audit-of-payments-and-access.md)
 - [Audit of sealed events, controlled returns and connectors](audit-of-sealing-returns-and-connectors.md)
 - [Audit of the redesigns](audit-of-the-redesigns.md)
 - [What the correctness fixes after 0.2.0 cost](cost-of-the-fixes.md)
