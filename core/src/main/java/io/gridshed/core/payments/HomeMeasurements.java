@@ -76,7 +76,7 @@ public final class HomeMeasurements {
         for (LedgerLine row : PaymentLedger.parseLines(ByteString.copyFrom(rows.toByteArray()))) {
             sumsByHome
                     .computeIfAbsent(row.getHomeId(), _ -> new TreeMap<>())
-                    .merge(row.getProgram(), row, HomeMeasurements::addRows);
+                    .merge(row.getProgram(), row, HomeMeasurements::mergeRows);
         }
         return sumsByHome.values().stream()
                 .flatMap(sums -> applySources(sums).stream())
@@ -115,7 +115,14 @@ public final class HomeMeasurements {
                 .writeBytes(LineList.newBuilder().addLines(row).build().toByteArray());
     }
 
-    private static LedgerLine addRows(LedgerLine first, LedgerLine second) {
+    /**
+     * Sums device rows. Each region's premises row measures the whole revenue meter, so only the first with a nonzero
+     * {@code measured_wh} counts. A control row has 0, and the maximum would pay for noise.
+     */
+    private static LedgerLine mergeRows(LedgerLine first, LedgerLine second) {
+        if (first.getProgram().equals(PREMISES_PROGRAM)) {
+            return first.getMeasuredWh() == 0 ? second : first;
+        }
         return (first.getParticipation() == Participation.PARTICIPATION_TREATED ? first : second)
                 .toBuilder()
                         .setMeasuredWh(first.getMeasuredWh() + second.getMeasuredWh())
