@@ -42,4 +42,5 @@ One run each, on 6 cores shared with builds. The first preceded the support of p
 | `LedgerBenchmark DIRECTORY 3000000`, 1 GB of heap, no network | 6M lines in 38 s and 3,694 entries. An entry holds the state for a median of 0.17 ms, 7.7 ms at p99, and at most 345 ms; the cause of that maximum was not examined |
 
 The first run failed one check: 4,482 of 49,500 homes that had opted out immediately before an event were paid for it. In a repetition with three events, all such rows were controls.
-The probable cause is the cached survey, whose stale candidates are checked only when a round selects them. The ledger assumed that a row proves eligibility. At 10,000 devices, where a survey expires sooner, the check held.
+The cached survey's stale candidates were checked only when a round selected them. The ledger assumed that a row proves eligibility. At 10,000 devices, where a survey expires sooner, the check held.
+The first round now repeats a survey that has a restricted candidate (`SurveyCacheTest`). That delays the round by one scan, whose time was not measured. In two events on 110,000 devices, none of 6,600 opted-out homes then had a row.

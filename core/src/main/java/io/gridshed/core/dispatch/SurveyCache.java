@@ -12,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Keeps the newest survey of the whole region, of one narrower event and of one narrower preview, so that a quote and the first round do not wait
- * for a scan. A stale survey is safe: the state machine checks eligibility again when it applies a round, and the devices
+ * for a scan. A stale survey causes no wrong command: the state machine checks eligibility again when it applies a round, and the devices
  * that it omits can join later. Thread-safe.
  */
 final class SurveyCache {
@@ -60,6 +60,21 @@ final class SurveyCache {
                 .map(Entry::survey)
                 .findFirst()
                 .orElseGet(() -> refreshSurvey(spec, nowMillis));
+    }
+
+    /**
+     * As {@link #getSurvey}, but repeats a survey with a candidate that is now exempt or opted out of {@code spec}. No round checks
+     * the eligibility of a control, which is paid for its row. A scan keeps the devices that an unfinished event has used.
+     */
+    CandidateSurvey getSurveyForDesign(EventSpec spec, long nowMillis) {
+        CandidateSurvey survey = getSurvey(spec, nowMillis);
+        RoaringBitmap candidates = survey.strata().getCandidates();
+        RoaringBitmap restricted = state.findOptedOutDevices(spec.getEventId(), candidates);
+        restricted.or(RoaringBitmap.and(candidates, state.getExemptDevices()));
+        return restricted.isEmpty()
+                        || overlaps.countUses(restricted).findPositive().contains(restricted)
+                ? survey
+                : refreshSurvey(spec, nowMillis);
     }
 
     /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire, unless a burst is under way. */

@@ -325,11 +325,12 @@ public final class RegionStateMachine implements RegionState {
                 published, devices.filterByFlag(DeviceField.IS_OWNED, published, /* isSet= */ false));
     }
 
+    @Override
     public RoaringBitmap getExemptDevices() {
         return data.restrictions.getExemptDevices();
     }
 
-    /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
+    @Override
     public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
         RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
         optedOut.or(RoaringBitmap.and(devices, data.restrictions.findEndedOptOuts(eventId)));
