@@ -47,14 +47,14 @@ class InjectedBugTest {
             case EXPIRY_BY_WALL_CLOCK -> 2;
             case NO_DEDUPLICATION_OF_READINGS -> 2;
             case NO_REVISION_CHECK_ON_ROUNDS -> 63;
-            case ROUNDS_IGNORE_EXEMPTIONS -> 7;
-            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 38;
+            case ROUNDS_IGNORE_EXEMPTIONS -> 8;
+            case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 45;
             case ROUNDS_IGNORE_SCOPE -> 15;
             case EVENT_ACCEPTED_WITHOUT_QUOTE -> 20;
-            case NO_READ_BARRIER -> 65;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 80;
-            case ROUNDS_DEPEND_ON_CENTER -> 116;
-            case NO_RESTART_RULE -> 506;
+            case NO_READ_BARRIER -> 66;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 108;
+            case ROUNDS_DEPEND_ON_CENTER -> 133;
+            case NO_RESTART_RULE -> 615;
         };
     }
 
