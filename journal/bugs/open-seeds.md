@@ -45,3 +45,7 @@ The restore from the archive had already removed the cause: the release is archi
 | 3040032 | e04c1c53 | A displacement carried a `not_before` that had just elapsed. The device interrupted its curtailment for 417 ms, until the lower bound of its clock reached that time |
 
 The sweep at e04c1c53 ran 1,007 seeds, in six ranges that start at 3000000, 3010000 and so on. Only the two above failed.
+
+## Seed 6002035 at 7b59fe19
+
+Open and untraced. As in 5470131, a connector sends a charger a lease beyond its hard end, and the checker reports P5. The other 1,199 seeds of that sweep passed.

@@ -366,7 +366,7 @@ class ConsoleStateTest {
             page.evaluate("""
                     async () => {
                       const { ApiClient } = await import("./console/scripts/core/api.js");
-                      const api = new ApiClient("", () => {});
+                      const api = new ApiClient(() => "", () => {});
                       globalThis.reads = Promise.all([1, 2, 3, 4].map(() => api.readJson("v1/held")));
                     }""");
         }
