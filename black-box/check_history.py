@@ -8,9 +8,14 @@ import argparse
 import sys
 from pathlib import Path
 
+from access_checks import check_sign_on
 from command_checks import check_events, check_hard_ends, check_redirects, check_sequence_numbers
 from dispatch_checks import check_assignments, check_live_status, check_programs
-from history import History
+from equipment_checks import check_equipment_commands, check_equipment_readings, check_equipment_releases
+from feed_checks import check_changes, check_deliveries
+from history import History, read_entries
+from market_checks import check_settlements
+from payment_checks import check_ledger, check_paid_rows, check_premises
 from registry_checks import check_registry, check_restrictions
 from result_checks import check_readings, check_versions
 from service_checks import check_availability, check_replicas, check_requests
@@ -30,11 +35,21 @@ CHECKS = (
     check_availability,
     check_versions,
     check_readings,
+    check_equipment_commands,
+    check_equipment_releases,
+    check_equipment_readings,
+    check_ledger,
+    check_paid_rows,
+    check_premises,
+    check_settlements,
+    check_sign_on,
+    check_deliveries,
+    check_changes,
 )
 
 
 def check_history(directory: Path) -> History:
-    history = History(directory)
+    history = History(directory, read_entries(directory))
     if history.entries["harness_error"]:
         raise ValueError(f"The recording failed: {history.entries['harness_error'][0]['detail']}")
     if not history.finals["readings"]:

@@ -153,7 +153,9 @@ def check_events(history: History) -> None:
             for request in amends:
                 if request.acknowledgement_time < read["sent_time"]:
                     for status in read["response"]["regions"]:
-                        if status["region"] in request.effective_times:
+                        # A rebuild cancels the region's share, which then takes no amend.
+                        is_rebuilt = any(status["region"] in loss["sites"] for loss in history.site_losses)
+                        if status["region"] in request.effective_times and not (is_rebuilt and status["state"] == "cancelled"):
                             history.check_case(
                                 "Regional status shows an amend",
                                 status["revision"] >= request.response["event"]["revision"],

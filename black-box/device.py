@@ -1,4 +1,4 @@
-"""The rules of docs/device-protocol.md for a device, without a transport. It records what it sends and receives."""
+"""The rules of docs/reference/device-protocol.md for a device, without a transport. It records what it sends and receives."""
 
 import asyncio
 import math
@@ -49,6 +49,7 @@ class Device(ABC):
         self.next_sync_time = self.upload_deadline = self.resend_probability = 0.0
         self.buffered_readings: dict[int, int] = {}
         self.acknowledged_readings: dict[int, int] = {}
+        self.acknowledgement_times: dict[int, float] = {}
         self.curtailed_periods: list[list[Any]] = []
         self.boot_time, self.energy_j, self.energy_time = time.time(), 0.0, time.time()
         self.next_interval_start = math.ceil(self.boot_time / READING_INTERVAL_S) * READING_INTERVAL_S
@@ -239,6 +240,7 @@ class Device(ABC):
         starts = [first_start + index * READING_INTERVAL_S for index in range(reply["stored_count"])]
         values = {start: self.buffered_readings.pop(start) for start in starts if start in self.buffered_readings}
         self.acknowledged_readings.update(values)
+        self.acknowledgement_times.update(dict.fromkeys(values, time.time()))
         if values:
             self.record_entry("stored", host, values=values)
         if reply.get("rejection"):

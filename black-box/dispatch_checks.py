@@ -77,7 +77,7 @@ def check_live_status(history: History) -> None:
 def check_programs(history: History) -> None:
     for device_id, row in history.initial_rows.items():
         periods = history.list_curtailed_periods(device_id) if row["program"] else []
-        event_ids = {period[0] for period in periods}
+        event_ids = {period[0] for period in periods if not history.may_be_lost(period[3], period[1])}
         if event_ids:
             history.check_case("Events per season", len(event_ids) <= 2, device_id, periods)
         for event_id in event_ids:

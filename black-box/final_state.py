@@ -1,30 +1,43 @@
 """Replays every request after the faults, ends all events, and records what each node then holds."""
 
-import operator
-import re
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from cluster import format_time, wait_until
+from cluster import Cluster
 from faults import restart_crashed_nodes
 from history import Json
-from workload import Workload
+from server_cluster import wait_until
+from workload import Workload, format_readings
 
 
-def record_final_state(workload: Workload) -> None:
+def list_workload_devices(workload: Workload, node_id: str | None = None) -> list[Json]:
+    return [
+        item
+        for item in workload.cluster.list_items("/v1/devices", node_id=node_id) or []
+        if item["device_id"] in workload.devices
+    ]
+
+
+def replay_request(send_attempt: Callable[[], Json]) -> None:
+    """A request that no node had received is new, and can be pending behind the others."""
+    wait_until(lambda: bool(send_attempt()["http_status"] != 202), 30, 1)
+
+
+def end_load(workload: Workload) -> None:
     cluster = workload.cluster
     workload.executor.shutdown()
-    restart_crashed_nodes(workload, cluster.hosts)
+    restart_crashed_nodes(workload, cluster.list_node_ids())
     wait_until(cluster.are_regions_ready, 60)
     cluster.record_entry("note", phase="replay")
     workload.executor = ThreadPoolExecutor(12)
-    list(workload.executor.map(operator.call, list(workload.unresolved_requests)))
+    list(workload.executor.map(replay_request, list(workload.unresolved_requests)))
     workload.send_change("cancel_all", "POST", "/v1/cancel-all", {})
     list(workload.executor.map(workload.install_key, workload.hot_device_ids))
     cluster.record_entry("note", phase="drain")
     drain_time = time.time()
-    enrolled_devices = [workload.devices[item["device_id"]] for item in cluster.list_items("/v1/devices") or []]
+    enrolled_devices = [workload.devices[item["device_id"]] for item in list_workload_devices(workload)]
     wait_until(
         lambda: time.time() > drain_time + 15
         and all(min(device.buffered_readings, default=drain_time + 5) >= drain_time + 5 for device in enrolled_devices),
@@ -33,6 +46,10 @@ def record_final_state(workload: Workload) -> None:
     for device in workload.devices.values():
         device.is_uploading = False
     time.sleep(4 + workload.options.quiet_s)
+
+
+def record_final_state(workload: Workload) -> None:
+    cluster = workload.cluster
     cluster.record_entry("note", phase="final")
     record_final = partial(cluster.record_entry, "final")
     record_final(name="regions", value=cluster.send_request("GET", "/v1/regions", is_recorded=False))
@@ -50,8 +67,10 @@ def record_final_state(workload: Workload) -> None:
             for device_id, device in workload.devices.items()
         },
     )
-    for node_id in cluster.hosts:
-        for name in ("devices", "exemptions", "events", "audit" if node_id.startswith("center") else "local-actions"):
+    for node_id in cluster.list_node_ids():
+        devices = list_workload_devices(workload, node_id)
+        record_final(name="list_devices", node_id=node_id, value=devices)
+        for name in ("exemptions", "events", "audit" if node_id.startswith("center") else "local-actions"):
             record_final(name="list_" + name, node_id=node_id, value=cluster.list_items("/v1/" + name, node_id=node_id))
     cluster.record_entry("final", name="center_exemptions", value=cluster.list_items("/v1/exemptions"))
     for device_id, details in zip(
@@ -82,7 +101,7 @@ def record_final_state(workload: Workload) -> None:
 
 
 def record_replicas(workload: Workload, subject: tuple[str, str]) -> None:
-    region, device_id = subject
+    (region, device_id), sent_time = subject, time.time()
     responses = {
         node_id: workload.cluster.send_request("GET", f"/v1/devices/{device_id}", node_id=node_id, is_recorded=False)
         for node_id in workload.cluster.node_ids[region]
@@ -90,7 +109,7 @@ def record_replicas(workload: Workload, subject: tuple[str, str]) -> None:
     for response in responses.values():
         for name in ("last_heard", "power_kw", "is_confirmed", "curtailment"):
             response.get("live", {}).pop(name, None)
-    workload.cluster.record_entry("final", name="replicas", device_id=device_id, value=responses)
+    workload.cluster.record_entry("final", name="replicas", device_id=device_id, sent_time=sent_time, value=responses)
 
 
 def record_final_result(workload: Workload, event_id: str) -> None:
@@ -99,7 +118,7 @@ def record_final_result(workload: Workload, event_id: str) -> None:
         "final", name="event", event_id=event_id, value=cluster.send_request("GET", f"/v1/events/{event_id}", is_recorded=False)
     )
     for _ in range(2):
-        result = cluster.send_request("POST", path, {}, operation="request_result", is_final=True)
+        result = cluster.send_request("POST", path, {}, timeout_s=120, operation="request_result", is_final=True)
     for node_id in cluster.node_ids["center"]:
         cluster.send_request("GET", path, node_id=node_id, operation="read_versions", is_final=True)
     for item in result.get("regions", []):
@@ -112,74 +131,25 @@ def record_final_result(workload: Workload, event_id: str) -> None:
                 operation="read_regional_versions",
                 is_final=True,
             )
-        pages = [
-            cluster.send_request(
-                "GET",
-                f"{path}/regions/{manifest['region']}/versions/{manifest['version']}/pages/{page}/evidence",
-                is_recorded=False,
-            )
-            for page in range(manifest["page_count"])
-        ]
-        cluster.record_entry("final", name="evidence", event_id=event_id, manifest=manifest, pages=pages)
+        cluster.record_entry(
+            "final", name="evidence", event_id=event_id, manifest=manifest, pages=read_evidence(cluster, manifest)
+        )
 
 
-def find_moved_reading(workload: Workload, node_id: str, body: str, owner: str) -> Json | None:
-    """Returns the report of a region other than owner to which the one reading of body belongs, if that region stores it."""
-    for region in workload.cluster.regions:
-        if region == owner:
-            continue
-        query = f"dry_run=true&region={region}"
-        report = workload.cluster.send_request("POST", f"/v1/readings?{query}", body, node_id=node_id, is_recorded=False)
-        if report.get("repeated_count") or report.get("conflict_count"):
-            return {**report, "region": region}
-        # After the device has left, a region accepts a correction only of a reading that was forwarded to it.
-        if "did not own" in report.get("detail", ""):
-            path = f"/v1/reading-corrections?reason=check&{query}"
-            report = workload.cluster.send_request("POST", path, body, node_id=node_id, is_recorded=False)
-            if report.get("outcome") == "acknowledged":
-                return {**report, "region": region, "counted_count": 0, "forwarded_count": 1}
-    return None
-
-
-def compare_readings(
-    workload: Workload, node_id: str, device_id: str, readings: list[tuple[int, int]], region: str
-) -> list[Json]:
-    """Returns the reports of dry-run imports that cover readings. It splits them where the owner changes, or lacks one."""
-    body = "device_id,interval_start,interval_seconds,energy_wh\n" + "".join(
-        f"{device_id},{format_time(start)},10,{value}\n" for start, value in readings
-    )
-    report = workload.cluster.send_request(
-        "POST", f"/v1/readings?dry_run=true&region={region}", body, node_id=node_id, is_recorded=False
-    )
-    if not (match := re.search(r"line (\d+): region \S+ did not own", report.get("detail", ""))):
-        if report.get("counted_count") and len(readings) > 1:
-            return [
-                report for reading in readings for report in compare_readings(workload, node_id, device_id, [reading], region)
-            ]
-        if report.get("counted_count"):
-            report = find_moved_reading(workload, node_id, body, region) or report
-        return [{"region": region, **report, "first_start": readings[0][0]}]
-    if owned_count := int(match[1]) - 2:
-        return [
-            report
-            for part in (readings[:owned_count], readings[owned_count:])
-            for report in compare_readings(workload, node_id, device_id, part, region)
-        ]
-    regions = workload.cluster.regions
-    if (device_id, readings[0][0], region) in workload.unowned_intervals:
-        return [{"http_status": 0, "detail": "no owner", "first_start": readings[0][0]}]
-    workload.unowned_intervals.add((device_id, readings[0][0], region))
-    return compare_readings(workload, node_id, device_id, readings, regions[(regions.index(region) + 1) % len(regions)])
+def read_evidence(cluster: Cluster, manifest: Json) -> list[Json]:
+    path = f"/v1/events/{manifest['event_id']}/results/regions/{manifest['region']}/versions/{manifest['version']}"
+    return [
+        cluster.send_request("GET", f"{path}/pages/{page}/evidence", is_recorded=False) for page in range(manifest["page_count"])
+    ]
 
 
 def record_stored_readings(workload: Workload, partition: tuple[int, str]) -> None:
+    """Records the report of a dry-run import of each device's acknowledged readings. A node runs one import at a time."""
     node_index, node_id = partition
     for device_id in workload.device_ids[node_index :: len(workload.cluster.node_ids["center"])]:
         if readings := sorted(workload.devices[device_id].acknowledged_readings.items()):
+            body = format_readings((device_id, start, energy_wh) for start, energy_wh in readings)
+            report = workload.cluster.send_request("POST", "/v1/readings?dry_run=true", body, node_id=node_id, is_recorded=False)
             workload.cluster.record_entry(
-                "final",
-                name="readings",
-                device_id=device_id,
-                acknowledged_count=len(readings),
-                value=dict(enumerate(compare_readings(workload, node_id, device_id, readings, workload.cluster.regions[0]))),
+                "final", name="readings", device_id=device_id, acknowledged_count=len(readings), value=report
             )

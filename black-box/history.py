@@ -14,10 +14,16 @@ Json = dict[str, Any]
 
 CLOCK_TOLERANCE_S = 0.3
 READING_INTERVAL_S = 10
+# These are archived before their acknowledgement.
+ARCHIVED_OPERATIONS = ("import", "move", "remove", "rotate_key", "correct", "request_result", "approve_run")
 
 
 def parse_time(text: str) -> float:
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
+
+
+def read_entries(directory: Path) -> list[Json]:
+    return list(map(json.loads, (directory / "history.jsonl").read_text().splitlines()))
 
 
 def get_site(entry: Json) -> str:
@@ -69,7 +75,7 @@ class Request:
 class History:
     """The entries of history.jsonl, indexed by kind, device and request, and the verdicts on them."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, entries: list[Json]) -> None:
         self.directory = directory
         self.case_counts: Counter[str] = Counter()
         self.violations: dict[str, list[tuple[Any, ...]]] = defaultdict(list)
@@ -78,8 +84,10 @@ class History:
         self.device_entries: dict[str, list[Json]] = defaultdict(list)
         self.finals: dict[str, list[Json]] = defaultdict(list)
         attempts = defaultdict(list)
-        for line in (directory / "history.jsonl").read_text().splitlines():
-            entry = json.loads(line)
+        self.site_losses = [entry for entry in entries if entry["kind"] == "site_loss"]
+        for entry in entries:
+            if entry["kind"] == "operator" and self.may_have_lost_outcome(entry):
+                entry["response"] = {"http_status": 0, "lost_response": entry["response"]}
             self.entries[entry["kind"]].append(entry)
             if entry["kind"] == "final":
                 self.finals[entry["name"]].append(entry)
@@ -105,6 +113,38 @@ class History:
         for request in self.requests["import"]:
             for row in request.rows if not request.is_refused else []:
                 self.imports[row["device_id"]].append((request, row))
+
+    def may_be_lost(self, site: str, time: float) -> bool:
+        """Returns whether time is within the archive's lag before a loss of site."""
+        return any(site in loss["sites"] and loss["recovery_point"] <= time <= loss["time"] + 1 for loss in self.site_losses)
+
+    def is_lasting_curtailment(self, entry: Json) -> bool:
+        """Returns whether the command is a curtailment whose round no loss of its region can have erased."""
+        return is_curtailment(entry) and not self.may_be_lost(get_site(entry), get_send_time(entry))
+
+    def may_have_lost_readings(self, start_time: float, end_time: float) -> bool:
+        return any(
+            loss["sites"] != ["center"] and loss["recovery_point"] <= end_time and start_time <= loss["time"]
+            for loss in self.site_losses
+        )
+
+    def may_have_lost_outcome(self, attempt: Json) -> bool:
+        """Applies the table of docs/reference/guarantees.md#after-a-lost-site."""
+        site, response = get_site(attempt), attempt["response"]
+        if attempt["method"] == "GET" or not self.may_be_lost(site, attempt["time"]):
+            return False
+        if response["http_status"] == 200 and attempt.get("operation") in ARCHIVED_OPERATIONS:
+            return False
+        regions = response.get("effective_regions", [])
+        return (
+            site != "center"
+            or response["http_status"] != 200
+            or any(self.may_be_lost(region, attempt["time"]) for region in regions)
+        )
+
+    def is_device_unchanged(self, device_id: str) -> bool:
+        moves = self.requests["move"] + self.requests["remove"]
+        return len(self.imports[device_id]) == 1 and not any(device_id in request.body["device_ids"] for request in moves)
 
     def check_case(self, name: str, is_satisfied: object, *details: Any) -> None:
         self.case_counts[name] += 1

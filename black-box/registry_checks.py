@@ -239,7 +239,9 @@ def check_registry(history: History) -> None:
             )
             listed = {(command["epoch"], command["index"]) for command in live["commands"]}
             events = {command["event_id"] for command in live["commands"] if command["is_curtailment"]}
-            received = {entry["command"]["event_id"] for entry in filter(is_curtailment, history.commands[device_id])}
+            received = {
+                entry["command"]["event_id"] for entry in history.commands[device_id] if history.is_lasting_curtailment(entry)
+            }
             history.check_case(
                 "Command history", received <= events or len(listed) >= 20, device_id, received - events, live["commands"]
             )

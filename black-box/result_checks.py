@@ -7,10 +7,31 @@ from fractions import Fraction
 from history import History, Json, READING_INTERVAL_S, get_site, parse_time
 
 
+def list_rows(evidence: Json) -> list[Json]:
+    return [row for page in evidence["pages"] for row in page["rows"]]
+
+
+def get_window(parameters: Json) -> tuple[int, int]:
+    return int(parse_time(parameters["window_start"])), int(parse_time(parameters["window_end"]))
+
+
+def is_excluded(participant: Json, offset: int) -> bool:
+    return any(part["start"] <= offset < part["end"] for part in participant.get("excluded_intervals", []))
+
+
 def get_share(participant: Json, offset: int) -> Fraction:
     """Returns the event's share of an interval that the row does not exclude."""
     shares = [share for share in participant.get("interval_shares", []) if share["start"] <= offset < share["end"]]
     return Fraction(shares[-1]["own_weight"], shares[-1]["total_weight"]) if shares else Fraction(1)
+
+
+def may_be_restricted_before_start(history: History, device_id: str, event_id: str) -> bool:
+    """Such a device has no row, if it never curtailed."""
+    entries = history.device_entries[device_id]
+    if any(entry["kind"] == "curtailment_started" and entry["event_id"] == event_id for entry in entries):
+        return False
+    hot_count = history.entries["note"][0]["options"]["hot_device_count"]
+    return device_id in list(history.initial_rows)[:hot_count] or any(entry["kind"] == "opt_out" for entry in entries)
 
 
 def check_versions(history: History) -> None:
@@ -121,37 +142,17 @@ def check_readings(history: History) -> None:
     for entry in history.entries["rejected"] + history.entries["error"]:
         history.check_case("A valid message is not rejected", False, entry)
     for entry in history.finals["readings"]:
-        reports = [report for report in entry["value"].values() if report["http_status"] == 200]
-        stored_count = sum(
-            report["repeated_count"] + report["conflict_count"] + report.get("forwarded_count", 0) for report in reports
-        )
-        details = (
-            entry["device_id"],
-            entry["acknowledged_count"],
-            history.final_devices[entry["device_id"]]["enrollment"],
-            {
-                region: [
-                    report.get(name)
-                    for name in ("region", "first_start", "counted_count", "repeated_count", "conflict_count", "detail")
-                ]
-                for region, report in entry["value"].items()
-            },
-        )
-        if reports:
-            history.check_case(
-                "P7 the owner stores each acknowledged reading", stored_count >= entry["acknowledged_count"], *details
-            )
-            history.check_case(
-                "P7 the first value stays",
-                sum(report["conflict_count"] for report in reports) <= len(corrections[entry["device_id"]]),
-                *details,
-            )
+        report, device_id = entry["value"], entry["device_id"]
+        is_removed = any(device_id in request.body["device_ids"] for request in history.requests["remove"])
+        stored_count = sum(report.get(name, 0) for name in ["repeated_count", "conflict_count"] + ["unowned_count"] * is_removed)
+        history.check_case("P7 the owner stores each acknowledged reading", stored_count == entry["acknowledged_count"], entry)
+        history.check_case("P7 the first value stays", report.get("conflict_count", 0) <= len(corrections[device_id]), entry)
     credited, treated, windows = defaultdict(list), defaultdict(set), {}
     for entry in history.finals["evidence"]:
         manifest, event_id = entry["manifest"], entry["event_id"]
-        start, end = (int(parse_time(manifest["parameters"][name])) for name in ("window_start", "window_end"))
+        start, end = get_window(manifest["parameters"])
         windows[event_id, manifest["region"]] = start, end
-        rows = [row for page in entry["pages"] for row in page["rows"]]
+        rows = list_rows(entry)
         readings = {item["device_index"]: item for page in entry["pages"] for item in page["readings"]}
         history.check_case(
             "Total of the rows",
@@ -195,16 +196,21 @@ def check_readings(history: History) -> None:
                     if time in values:
                         share = get_share(participant, (time - start) // READING_INTERVAL_S)
                         credited[device_id, time].append((event_id, manifest["region"], share))
-                    elif time in acknowledged[device_id] and not any(
+                    if time in acknowledged[device_id] and not any(
                         device_id in request.body["device_ids"]
                         for request in history.requests["move"] + history.requests["remove"]
                     ):
-                        history.check_case("P7 a result has each acknowledged reading", False, event_id, device_id, time)
+                        history.check_case("P7 a result has each acknowledged reading", time in values, event_id, device_id, time)
     for key, events in credited.items():
         history.check_case("P7 an interval counts once in total", sum(share for _, _, share in events) <= 1, key, events)
     for event_id, entries in history.event_curtailments.items():
-        for device_id, region in {(entry["device_id"], get_site(entry)) for entry in entries} if windows else ():
-            history.check_case("A commanded device has a row", device_id in treated[event_id], event_id, device_id, region)
+        for device_id, region in (
+            {(entry["device_id"], get_site(entry)) for entry in entries if history.is_lasting_curtailment(entry)}
+            if windows
+            else ()
+        ):
+            if not may_be_restricted_before_start(history, device_id, event_id):
+                history.check_case("A commanded device has a row", device_id in treated[event_id], event_id, device_id, region)
     for device_id, entries in history.device_entries.items():
         start_entry: Json = {}
         region = ""

@@ -2,30 +2,52 @@
 """Runs operators and devices against a replicated cluster under random faults, and checks the recorded history.
 
 Exits with 1 if check_history.py reports a violation, 0 if not, and 2 if the run failed. It needs root, because each node
-runs in its own network namespace. See docs/black-box-test.md.
+runs in its own network namespace. See docs/internals/black-box-test.md.
 """
 
 import argparse
 import os
 import random
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from functools import partial
 from pathlib import Path
 
+from archive_service import ArchiveExtension
 from check_history import check_directory
 from cluster import Cluster, enter_private_namespace
+from equipment_workload import EquipmentExtension
+from extension import Extension
 from faults import FAULT_WEIGHTS, run_site_faults
-from final_state import record_final_state
+from final_state import end_load, record_final_state
+from fleet_workload import FleetExtension
+from market_workload import MarketExtension
+from payment_workload import PaymentExtension
+from sign_on_workload import SignOnExtension
+from site_loss_workload import SiteLossExtension
+from webhook_workload import WebhookExtension
 from workload import OPERATION_WEIGHTS, Workload
 
 SETTINGS = {
     "dispatch": {"round_interval": "PT3S", "minimum_on_time": "PT10S", "minimum_off_time": "PT10S"},
     "center": {"rebalance_interval": "PT4S"},
     "results": {"provisional_delay_s": 20, "restatement_interval_s": 30},
+}
+# In the order of their steps. The markets need the payments' meters, and the feed is read last.
+EXTENSIONS: dict[str, type[Extension]] = {
+    "payments": PaymentExtension,
+    "markets": MarketExtension,
+    "equipment": EquipmentExtension,
+    "fleet": FleetExtension,
+    "sign_on": SignOnExtension,
+    "site_loss": SiteLossExtension,
+    "archive": ArchiveExtension,
+    "webhooks": WebhookExtension,
 }
 
 
@@ -47,6 +69,10 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--local-fraction", type=float, default=0.25, help="of the requests, to a region's own API")
     add_option("--no-faults", action="store_true", help="injects no fault into servers")
     add_option("--step-clocks", action="store_true", help="steps the wall clock of one node per site, with libfaketime")
+    add_option("--fill-disks", action="store_true", help="keeps each node's data on a tmpfs, which a fault fills")
+    add_option("--with", dest="extensions", nargs="*", default=[], choices=EXTENSIONS, help="further clients and faults")
+    add_option("--fleet-device-count", type=int, default=10000, help="of --with fleet, which only adds load")
+    add_option("--cloud-outage-s", type=int, default=0, help="of the vendor's first outage, which begins in an event")
     add_option("--fault-interval-s", type=float, default=20.0, help="the longest pause between a site's faults")
     add_option("--fault-time-factor", type=int, default=1, help="multiplies the faults' durations")
     add_option("--event-time-factor", type=int, default=1, help="makes events longer and rarer; 20 outlasts a lease renewal")
@@ -79,17 +105,33 @@ def record_history(options: argparse.Namespace, output_directory: str) -> None:
         )
         for node_ids in cluster.node_ids.values() if options.step_clocks else []:
             cluster.set_clock_offset(node_ids[0], 0)
+        cluster.has_memory_disks = options.fill_disks
+        extensions = [
+            create_extension(cluster, options) for name, create_extension in EXTENSIONS.items() if name in options.extensions
+        ]
         cluster.start_cluster()
+        for extension in extensions:
+            extension.prepare_cluster()
         workload = Workload(cluster, options)
         workload.enroll_fleet()
+        for extension in extensions:
+            extension.prepare_load(workload)
         cluster.record_entry("note", phase="load")
         workload.deadline = time.time() + options.duration_s
-        with ThreadPoolExecutor(len(cluster.node_ids) + 2) as executor:
-            tasks = [executor.submit(workload.run_operators), executor.submit(workload.run_residents)]
-            tasks += [executor.submit(run_site_faults, workload, site) for site in cluster.node_ids if not options.no_faults]
-        for task in tasks:
-            task.result()
+        tasks = [workload.run_operators, workload.run_residents]
+        tasks += [partial(run_site_faults, workload, site) for site in cluster.node_ids if not options.no_faults]
+        tasks += [task for extension in extensions for task in extension.list_tasks(workload)]
+        executor = ThreadPoolExecutor(len(tasks))
+        for future in as_completed([executor.submit(task) for task in tasks]):
+            future.result()
+        end_load(workload)
+        for extension in extensions:
+            extension.finish_load(workload)
         record_final_state(workload)
+        for extension in extensions:
+            cluster.record_entry("note", final_reads=type(extension).__name__)
+            extension.record_final_state(workload)
+        cluster.record_entry("note", phase="complete")
     finally:
         cluster.stop_cluster()
 
@@ -101,13 +143,14 @@ def run_load() -> int:
         return 2
     subprocess.run([options.launcher, "--version"], check=True)  # A build may need the network.
     enter_private_namespace()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     random.seed(options.seed)
     with tempfile.TemporaryDirectory(prefix="gridshed-record-") as temporary_directory:
         output_directory = options.output_directory or temporary_directory
         try:
             record_history(options, output_directory)
             return check_directory(Path(output_directory))
-        except Exception:
+        except (Exception, KeyboardInterrupt):
             traceback.print_exc()
             return 2
 

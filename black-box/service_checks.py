@@ -4,14 +4,30 @@ import math
 import re
 from collections import Counter, defaultdict
 
-from history import History, Json, get_site
+from history import CLOCK_TOLERANCE_S, History, Json, get_site, parse_time
 
 SETTLING_S = 5
 
 
+def remove_ending_exemptions(device: Json, start_time: float, end_time: float) -> Json:
+    """Returns the device without the exemptions that end during the reads, which only the earlier reads can list."""
+    if "live" not in device:
+        return device
+    exemptions = [
+        item
+        for item in device["live"]["exemptions"]
+        if not ("until" in item and start_time - CLOCK_TOLERANCE_S <= parse_time(item["until"]) <= end_time + CLOCK_TOLERANCE_S)
+    ]
+    return {**device, "live": {**device["live"], "exemptions": exemptions}}
+
+
 def check_replicas(history: History) -> None:
     for entry in history.finals["replicas"]:
-        responses = [response for response in entry["value"].values() if response["http_status"] in (200, 404)]
+        responses = [
+            remove_ending_exemptions(response, entry.get("sent_time", entry["time"]), entry["time"])
+            for response in entry["value"].values()
+            if response["http_status"] in (200, 404)
+        ]
         history.check_case("A region's nodes agree on a device", all(response == responses[0] for response in responses), entry)
     for name in ("list_events", "list_exemptions", "list_local-actions"):
         first_by_site: Json = {}
@@ -47,9 +63,14 @@ def check_requests(history: History) -> None:
         "revoke_token",
     ):
         for request in history.requests[operation]:
+            lost_times = [attempt["time"] for attempt in request.attempts if history.may_be_lost("center", attempt["time"])]
+            is_lost = bool(lost_times)
+            # A region that applied an acknowledged request also keeps its key.
+            is_key_kept = not is_lost or (request.effective_times and request.acknowledgement_time <= max(lost_times))
+            prefix = "" if is_key_kept else "note: (a restored center may lack the key) "
             is_final = all(attempt["sent_time"] < refusal["time"] for refusal in request.refused for attempt in request.accepted)
             history.check_case(
-                "A refusal is final" if request.site == "center" else "note: A refusal of a region is final",
+                prefix + "A refusal is final" if request.site == "center" else "note: A refusal of a region is final",
                 is_final and (operation == "amend" or not (request.refused and request.accepted)),
                 request,
                 [
@@ -64,7 +85,7 @@ def check_requests(history: History) -> None:
                 ],
             )
             history.check_case(
-                "One decision per key",
+                prefix + "One decision per key",
                 len({attempt["response"].get("exemption_id") for attempt in request.accepted}) <= 1
                 and all(attempt["response"]["http_status"] != 422 for attempt in request.attempts),
                 request,
@@ -88,7 +109,10 @@ def check_requests(history: History) -> None:
                     request.refused and request.site == "center" and request.refused[0]["response"].get("outcome")
                 ):
                     history.check_case(
-                        "One audit entry per request", audit_counts[request.key] == 1, request, audit_counts[request.key]
+                        "One audit entry per request",
+                        audit_counts[request.key] == 1 or (is_lost and not audit_counts[request.key]),
+                        request,
+                        audit_counts[request.key],
                     )
     revocations = {request.subject_id: request for request in history.requests["revoke_token"]}
     for entry in history.entries["operator"]:
@@ -103,6 +127,8 @@ def check_requests(history: History) -> None:
             )
     for entry in history.entries["snapshot"]:
         history.check_case("No status 500", entry["http_status"] != 500, entry)
+    for entry in history.finals["archive"]:
+        history.check_case("The archive is current and intact after its faults", entry["is_current"])
     for entry in history.entries["crash"]:
         history.check_case("No node exits or stays unready", False, entry)
     history.case_counts["No node exits or stays unready"] += len(history.entries["ready"])
@@ -128,7 +154,7 @@ def check_availability(history: History) -> None:
             )
             periods.append((fault["time"], end_time, fault))
     for entry in history.entries["operator"]:
-        response, start_time = entry["response"], entry["sent_time"]
+        response, start_time = entry["response"].get("lost_response", entry["response"]), entry["sent_time"]
         faults = [
             fault
             for start, end, fault in periods
@@ -140,7 +166,7 @@ def check_availability(history: History) -> None:
             entry.get("operation") not in ("create", "amend", "cancel", "exempt", "read_event", "read_device")
             or start_time > history.phase_times.get("replay", math.inf)
             or any(
-                fault["action"] in ("cut_site", "kill_site", "pause_site", "lose_packets")
+                fault["action"] in ("cut_site", "kill_site", "pause_site", "lose_site", "lose_packets")
                 or start_time < fault["time"] + SETTLING_S
                 or entry["node_id"] in fault["node_ids"]
                 or (fault["action"] in ("cut_pair", "old_disk") and fault["site"] == get_site(entry))
@@ -185,7 +211,7 @@ def check_availability(history: History) -> None:
                     history.check_case(
                         "A region with a connected majority answers devices",
                         end_time - start_time < max_gap_s
-                        or any(fault["action"] in ("kill_site", "pause_site", "lose_packets") for fault in faults),
+                        or any(fault["action"] in ("kill_site", "pause_site", "lose_site", "lose_packets") for fault in faults),
                         kind,
                         site,
                         start_time,

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from check_history import check_history, list_failed_checks
 from history import Json, get_site, is_curtailment
+from server_cluster import format_time
 
 
 class CheckHistoryTest(unittest.TestCase):
@@ -74,6 +75,20 @@ class CheckHistoryTest(unittest.TestCase):
     def test_fails_an_acknowledged_reading_that_is_not_stored(self) -> None:
         next(entry for entry in self.entries if entry.get("name") == "readings")["acknowledged_count"] += 1
         self.assertEqual(self.list_failures(), ["P7 the owner stores each acknowledged reading"])
+
+    def test_fails_readings_whose_comparison_is_refused(self) -> None:
+        next(entry for entry in self.entries if entry.get("name") == "readings")["value"] = {"http_status": 400}
+        self.assertEqual(self.list_failures(), ["P7 the owner stores each acknowledged reading"])
+
+    def test_accepts_only_an_exemption_that_ends_between_the_reads_of_replicas(self) -> None:
+        entry = next(
+            entry for entry in self.entries if entry.get("name") == "replicas" and "live" in entry["value"].get("north-1", {})
+        )
+        entry["value"]["north-2"], entry["sent_time"] = copy.deepcopy(entry["value"]["north-1"]), entry["time"] - 2
+        entry["value"]["north-1"]["live"]["exemptions"].append(exemption := {"until": format_time(entry["time"])})
+        self.assertEqual(self.list_failures(), [])
+        exemption["until"] = format_time(entry["time"] + 5)
+        self.assertEqual(self.list_failures(), ["A region's nodes agree on a device"])
 
     def test_fails_a_version_that_changes(self) -> None:
         reads = [entry for entry in self.entries if entry.get("operation") == "read_regional_versions"]

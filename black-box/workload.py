@@ -11,11 +11,12 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from cluster import Cluster, format_time, require_condition, wait_until
+from cluster import Cluster
 from coap_device import CoapDevice
 from device import DEVICE_POWER_W, Device, EVENT_LOOP
-from history import Json
+from history import Json, READING_INTERVAL_S
 from mqtt_device import MqttDevice
+from server_cluster import format_time, require_condition, wait_until
 
 OPERATION_WEIGHTS = {
     "create_event": 5,
@@ -40,6 +41,13 @@ OPERATION_WEIGHTS = {
 }
 
 
+def format_readings(readings: Iterable[tuple[str, int, int]]) -> str:
+    """Returns the CSV file of tuples (device_id, start, energy_wh)."""
+    return "device_id,interval_start,interval_seconds,energy_wh\n" + "".join(
+        f"{device_id},{format_time(start)},{READING_INTERVAL_S},{energy_wh}\n" for device_id, start, energy_wh in readings
+    )
+
+
 def export_credentials(cluster: Cluster, device_ids: Iterable[str]) -> list[dict[str, str]]:
     export = cluster.send_request("POST", "/v1/credential-exports", {"device_ids": list(device_ids)}, is_recorded=False)
     return list(csv.DictReader(io.StringIO(export["text"]))) if export["http_status"] == 200 else []
@@ -53,7 +61,8 @@ def connect_devices(cluster: Cluster, device_ids: Iterable[str], coap_fraction: 
         for row in export_credentials(cluster, device_ids)
     }
     require_condition(
-        devices and wait_until(lambda: all(device.clock for device in devices.values()), 60), "Devices did not sync within 60 s"
+        wait_until(lambda: bool(devices) and all(device.clock for device in devices.values()), 60),
+        "Devices did not sync within 60 s",
     )
     return devices
 
@@ -73,28 +82,33 @@ class Workload:
         self.removed_ids: set[str] = set()
         self.unresolved_requests: list[Callable[[], Json]] = []
         self.counter = iter(range(1, 10**9))
-        self.unowned_intervals: set[tuple[str, int, str]] = set()
 
     def enroll_fleet(self) -> None:
         cluster, regions = self.cluster, self.cluster.regions
-        cluster.send_expecting(
-            "acknowledged",
+        cluster.send_required(
             "PUT",
             "/v1/programs/limited",
             {"max_events_per_season": 2, "max_event_duration_s": 60, "min_rest_s": 30},
         )
+        has_relay = "equipment" in self.options.extensions
+        relayed_ids = [
+            device_id
+            for device_id in self.device_ids[1 :: 4 * len(regions)]
+            if has_relay and device_id not in self.hot_device_ids
+        ]
         rows = [
-            f"{device_id},{regions[index // 2 % len(regions)]},water_heater,3.6,{self.home_ids[index // 2]},f{index % 3},{'limited' * (index % 7 == 0)},40\n"
+            f"{device_id},{regions[index // 2 % len(regions)]},water_heater,3.6,{self.home_ids[index // 2]},f{index % 3},"
+            f"{'limited' * (index % 7 == 0)},40,{'relay' * (device_id in relayed_ids)}\n"
             for index, device_id in enumerate(self.device_ids)
         ]
-        cluster.send_expecting(
-            "acknowledged",
+        cluster.send_required(
             "POST",
             "/v1/devices",
-            "device_id,region,device_type,rated_kw,home_id,feeder,program,comfort_min\n" + "".join(rows),
+            "device_id,region,device_type,rated_kw,home_id,feeder,program,comfort_min,connector\n" + "".join(rows),
             operation="import",
         )
-        self.devices = connect_devices(cluster, self.device_ids)
+        self.devices = connect_devices(cluster, [device_id for device_id in self.device_ids if device_id not in relayed_ids])
+        self.devices |= connect_devices(cluster, relayed_ids, coap_fraction=0) if relayed_ids else {}
         for device in self.devices.values():
             device.resend_probability = 0.05
             if isinstance(device, CoapDevice) and self.random.random() < 0.6:
@@ -149,6 +163,8 @@ class Workload:
             **({"regions": [self.random.choice(self.cluster.regions)]} if draw() < 0.3 else {}),
             **({"feeders": ["f0", "f1"]} if draw() < 0.2 else {}),
         }
+        if {"equipment", "fleet"} & set(self.options.extensions):
+            scope["device_types"] = ["water_heater"]
         if scope:
             body["scope"] = scope
         self.event_ids.append(event_id)
@@ -313,7 +329,7 @@ class Workload:
         )
         if "token" in details:
             self.send_change("revoke_token", "DELETE", f"/v1/tokens/{details['token_id']}", None)
-            for node_id in self.cluster.hosts:
+            for node_id in self.cluster.list_node_ids():
                 self.executor.submit(
                     self.cluster.send_request,
                     "GET",
@@ -332,8 +348,7 @@ class Workload:
                 "correct",
                 "POST",
                 "/v1/reading-corrections?reason=test",
-                "device_id,interval_start,interval_seconds,energy_wh\n"
-                f"{device.device_id},{format_time(self.random.choice(starts))},10,{self.random.randint(0, 10)}\n",
+                format_readings([(device.device_id, self.random.choice(starts), self.random.randint(0, 10))]),
             )
 
     def take_snapshot(self) -> None:

@@ -1,4 +1,4 @@
-"""A simulated water heater that follows docs/device-protocol.md over MQTT."""
+"""A simulated water heater that follows docs/reference/device-protocol.md over MQTT."""
 
 import argparse
 import csv

@@ -1,4 +1,4 @@
-// A charger of 7.2 kW with a vehicle that is never full, on the library ocpp-rpc. See docs/ocpp.md.
+// A charger of 7.2 kW with a vehicle that is never full, on the library ocpp-rpc. See docs/reference/ocpp.md.
 // Strict mode checks every message, in both directions, against the schemas of OCPP.
 import { readFileSync } from "node:fs";
 import { RPCClient } from "ocpp-rpc";

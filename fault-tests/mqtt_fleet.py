@@ -39,7 +39,7 @@ async def read_packet(reader):
 
 
 class Device:
-    """An MQTT 3.1.1 water heater, written from docs/device-protocol.md."""
+    """An MQTT 3.1.1 water heater, written from docs/reference/device-protocol.md."""
 
     SYNC_INTERVAL_S = 3
     SYNC_TIMEOUT_S = 5

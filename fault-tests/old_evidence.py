@@ -22,6 +22,17 @@ def read_proof(cluster: Cluster, device_id: str) -> dict:
     return cluster.send_request("GET", f"/v1/events/old/results/regions/north/versions/1/proof?device_id={device_id}")
 
 
+def flush_readings(cluster: Cluster) -> None:
+    """Only segments are archived. A snapshot writes them, and a cell that runs for 101 days takes many."""
+    for node_id in cluster.node_ids["north"]:
+        connection = cluster.open_connection(node_id, timeout_s=60)
+        connection.request("GET", "/v1/logs/readings/snapshot", headers={"Authorization": "Bearer " + cluster.token})
+        connection.getresponse().read()
+        connection.close()
+        segment_files = list(cluster.data_directory.glob(f"nodes/{node_id}/readings-store/*.segment"))
+        require_condition(segment_files, f"node_id={node_id} has no segment after its snapshot")
+
+
 def check_archived_proof(cluster: Cluster, name: str, device_id: str, expected_proof: dict) -> None:
     has_no_segments = wait_until(lambda: not list(cluster.data_directory.glob("nodes/*/readings-store/*.segment")), 600)
     report_check(cluster, f"{name}: the readings leave the nodes", 1, [] if has_no_segments else ["timeout_s=600"])
@@ -44,6 +55,7 @@ def test_old_evidence(cluster: Cluster) -> None:
     expected_proof = read_proof(cluster, device.device_id)
     require_condition(expected_proof["http_status"] == 200, f"No proof: {expected_proof}")
 
+    flush_readings(cluster)
     for node_id in list(cluster.processes):
         cluster.kill_node(node_id)
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")

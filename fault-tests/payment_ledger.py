@@ -16,8 +16,10 @@ from collections import Counter
 from datetime import datetime, timezone
 from typing import Any
 
-from expected_payments import EventRows, PaymentKey, Rate, compute_payments
 from harness import READING_INTERVAL_S, Cluster, report_check, require_condition, run_test, wait_until
+
+# harness adds black-box/ to the module path.
+from expected_payments import EventRows, PaymentKey, Rate, compute_payments
 
 DEVICE_COUNT = int(os.environ.get("DEVICE_COUNT", 10000))
 EVENT_COUNT = int(os.environ.get("EVENT_COUNT", 3))
@@ -109,11 +111,19 @@ class PaymentTest:
     def sample_homes(self, fraction: float) -> list[str]:
         return self.random.sample(self.home_ids, int(fraction * len(self.home_ids)))
 
-    def set_rate(self, rate: Rate) -> None:
+    def set_rate(self, rate: Rate, *more_options: str) -> None:
         self.rates.append(rate)
         options = f"--usd-per-kwh {rate.usd_per_kwh} --usd-per-event {rate.usd_per_event} --usd-per-season {rate.usd_per_season}"
         self.cluster.run_cli(
-            "program", "set", rate.program, *options.split(), "--season", rate.season, "--rates-from", format_time(rate.start_s)
+            "program",
+            "set",
+            rate.program,
+            *options.split(),
+            *more_options,
+            "--season",
+            rate.season,
+            "--rates-from",
+            format_time(rate.start_s),
         )
 
     def run_event(self, event_id: str) -> None:

@@ -201,7 +201,7 @@ class FaultInjector:
         self.cluster.start_site(site)
 
     def replace_node(self, site, node_id):
-        """Follows docs/deployment.md, for a running node or a dead one."""
+        """Follows docs/tasks/deployment.md, for a running node or a dead one."""
         cluster, new_id = self.cluster, f"{site}-{next(self.node_numbers)}"
         if self.random.random() < 0.5:
             self.kill_node(node_id)

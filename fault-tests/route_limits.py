@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Sends each route its largest request on many connections at once, and cancels events meanwhile.
 
-The nodes have the heaps of docs/deployment.md#sizing, and also its cores if each job has 8. Exits with 1 if a node exits, a
+The nodes have the heaps of docs/tasks/deployment.md, and its cores if each job has 8. Exits with 1 if a node exits, a
 request gets status 500, no request of a route gets an answer, or a cancel is not acknowledged within 5 s, on an open
 connection or on a new one. The cancels come from another address than the load, unless --handshake-burst is given.
 """

@@ -11,10 +11,12 @@ import time
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
-from harness import Cluster, report_check, require_condition, run_test, wait_until
+from harness import READING_INTERVAL_S, Cluster, report_check, require_condition, run_test, wait_until
 
 DEVICE_COUNT = int(os.environ.get("DEVICE_COUNT", 20000))
 LOSS_DELAY_S = int(os.environ.get("LOSS_DELAY_S", 60))
+# A day at the default interval of 300 s. The fleet's default of 24 hours would be 30 times as many at this test's interval.
+HISTORY_READING_COUNT = 288
 MAX_RECOVERY_S = 900
 MAX_LOST_READINGS_S = 10
 
@@ -64,7 +66,7 @@ def sample_readings_indexes(cluster: Cluster, end_time: float) -> list[tuple[flo
 
 
 def restore_sites(cluster: Cluster, sites: list[str]) -> float:
-    """Follows docs/backup.md for erased sites. Returns a time before which no restored region answered a device."""
+    """Follows docs/tasks/backup.md for erased sites. Returns a time before which no restored region answered a device."""
     cluster.run_cli("archive", "restore", "--site", ",".join(sites))
     for site in sites:
         cluster.start_site(site)
@@ -80,9 +82,22 @@ def restore_sites(cluster: Cluster, sites: list[str]) -> float:
     return rebuild_time
 
 
-def lose_sites(cluster: Cluster, sites: list[str], loss_time: float) -> None:
+def read_statement_at_loss(
+    cluster: Cluster, period: tuple[str, str], loss_time: float
+) -> tuple[dict[str, bytes], list[tuple[float, int]]]:
+    """Returns the statement that is current at loss_time, since late readings can add a version, and the samples until then."""
+    path = "/v1/events/paid/results/regions/north/versions"
+    while True:
+        versions = cluster.send_request("GET", path)
+        require_condition(versions["http_status"] == 200, f"path={path} has response={versions}")
+        statement = read_statement(cluster, f"before-{time.time_ns()}", period)
+        samples = sample_readings_indexes(cluster, loss_time)
+        if cluster.send_request("GET", path) == versions:
+            return statement, samples
+
+
+def lose_sites(cluster: Cluster, sites: list[str], samples: list[tuple[float, int]]) -> None:
     name = "-".join(sites)
-    samples = sample_readings_indexes(cluster, loss_time)
     require_condition(samples[0][1] < samples[-1][1], "No reading was uploaded before the loss")
     node_ids = [node_id for site in sites for node_id in cluster.node_ids[site]]
     for node_id in node_ids:
@@ -113,13 +128,14 @@ def test_site_loss(cluster: Cluster) -> None:
         "fleet",
         "run",
         "--enroll",
+        f"--set=telemetry.history_h={HISTORY_READING_COUNT * READING_INTERVAL_S / 3600}",
         "--device-count",
         str(DEVICE_COUNT),
         "--data-dir",
         str(cluster.data_directory),
     ]
     with open(cluster.work_directory / "fleet.log", "wb") as log_file:
-        environment = {**os.environ, "GRIDSHED_JAVA_OPTIONS": f"-Xmx{500 + DEVICE_COUNT // 300}m"}
+        environment = {**os.environ, "GRIDSHED_JAVA_OPTIONS": f"-Xmx{500 + DEVICE_COUNT // 100}m"}
         cluster.processes["fleet"] = subprocess.Popen(command, stdout=log_file, stderr=log_file, env=environment)
     await_fleet(cluster)
     create_event(cluster, "paid")
@@ -131,10 +147,10 @@ def test_site_loss(cluster: Cluster) -> None:
     cluster.run_cli("results", "request", "paid")
     loss_time = time.time() + LOSS_DELAY_S
     period = (format_time(-1), format_time(0))
-    expected = read_statement(cluster, "before", period)
+    expected, samples = read_statement_at_loss(cluster, period, loss_time)
     require_condition(expected["homes.csv"].count(b"\n") > 1, "The statement pays no home")
     for sites in (["north"], ["center"], ["center", "north"]):
-        lose_sites(cluster, sites, loss_time)
+        lose_sites(cluster, sites, samples if sites == ["north"] else sample_readings_indexes(cluster, loss_time))
         statement = read_statement(cluster, "after-" + "-".join(sites), period)
         report_check(
             cluster, "identical statement", len(expected), [name for name in expected if statement.get(name) != expected[name]]

@@ -3,8 +3,25 @@
 Each entry records a design decision or a run: the problem, the options with their numbers, and what failed. An entry describes the code at its time;
 [docs/](../docs) describes the present. Release 0.1.0 is commit 36f9b54, and 0.2.0 is f594c82f.
 
+## The decisions that shape the system
+
+| Question | Entry |
+|---|---|
+| Why do devices use UDP, with two nodes each? | [Transports](device-transports.md), [sessions](device-sessions.md) |
+| How can a node know that a command is current? | [The read barrier](read-barrier.md), [acknowledgements](acknowledgement.md) |
+| How does Raft survive an old disk? | [Safeguards for Ratis](ratis-safeguards.md) |
+| How does one log entry command a million devices? | [Constant-size rounds](constant-size-rounds.md), [the shadow table](shadow-table.md) |
+| What does the controller trust? | [Feedback](dispatch-feedback.md), [late appliances](settling-control.md) |
+| Why a control group, and no market baseline? | [The default method](default-verification-method.md) |
+| Who is paid for an interval? | [Curtailment periods](curtailment-periods.md), [ownership periods](ownership-periods.md), [shares](interval-shares.md) |
+| What happens under overload? | [One policy](overload-policy.md), [retries](retry-collapse.md) |
+| How are a lost site and an upgrade handled? | [The archive](archive.md), [the checkpoint](upgrade-checkpoint.md) |
+
+The lists below have every entry, by subject.
+
 ## Audits and runs at scale
 
+- [Audit of zones, lost sites, equipment, markets, sign-on and webhooks](audit-of-zones-sites-and-markets.md)
 - [Audit of payments, premises meters and access](audit-of-payments-and-access.md)
 - [Audit of sealed events, controlled returns and connectors](audit-of-sealing-returns-and-connectors.md)
 - [Audit of the redesigns](audit-of-the-redesigns.md)
@@ -16,9 +33,13 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Fault audit at 5M devices](final-audit.md)
 - [Fault audit on separate machines](fault-audit.md)
 - [Design review](design-review.md)
+- [Review of the checks that changed since 0.2.0](review-of-changed-checks.md)
+- [The scripts of the independent tests of 0.2.0](independent-scripts.md)
 - [The baseline](baseline.md)
 - [Comparing with MQTT brokers](peer-comparison.md)
 - [Earlier measurements](earlier-measurements.md)
+- [Performance of earlier releases](performance-of-earlier-releases.md)
+- [Why one machine became slower after f5ea7f3c](cost-of-answered-keepalives.md)
 
 ## Selection and control
 
@@ -52,10 +73,6 @@ Each entry records a design decision or a run: the problem, the options with the
 
 ## Device protocol
 
-- [Chargers that speak OCPP](ocpp.md)
-- [Telemetry without work per client](telemetry.md)
-- [Commanding a vendor's cloud](vendor-clouds.md)
-- [A link for equipment that does not speak the device protocol](connector-link.md)
 - [Reaching a device that loses both of its nodes](lost-nodes.md)
 - [CoAP or MQTT as the main transport](device-transports.md)
 - [Device wire protocol and session handshake](device-wire-protocol.md)
@@ -64,6 +81,12 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Fewer datagrams from an idle device](idle-traffic.md)
 - [A release that needs no session](release-token.md)
 - [Coverage-guided fuzzing of the device protocol](protocol-fuzzing.md)
+
+## Connectors
+
+- [A link for equipment that does not speak the device protocol](connector-link.md)
+- [Chargers that speak OCPP](ocpp.md)
+- [Commanding a vendor's cloud](vendor-clouds.md)
 
 ## Gateway
 
@@ -87,7 +110,6 @@ Each entry records a design decision or a run: the problem, the options with the
 - [History lives in a record store, and a seal changes no answer](sealed-events.md)
 - [Refilling a voter](refill.md)
 - [Reaching a region that the center's leader has no route to](relay-between-center-nodes.md)
-- [Which site may call which method](rpc-access.md)
 - [Making Ratis safe with old disks, retransmissions and leader changes](ratis-safeguards.md)
 - [The read barrier: a quorum read, not a no-op entry](read-barrier.md)
 - [How soon a cell replaces a silent leader](failover-time.md)
@@ -127,18 +149,26 @@ Each entry records a design decision or a run: the problem, the options with the
 ## Operator interfaces
 
 - [The change feed](change-feed.md)
+- [Telemetry without work per client](telemetry.md)
+- [The structure and length of the manual](manual.md)
 - [Reading files by declaration](declared-files.md)
 - [False states in the console and the audit log](false-status.md)
 - [The HTTP client](http-client.md)
 - [Tokens, routes and errors of the operator API](operator-api.md)
-- [Least privilege](least-privilege.md)
 - [Keeping capacity for an emergency](overload.md)
 - [Status in 50 ms](status-latency.md)
 - [OpenADR: one log entry for the document and its dispatch](openadr.md)
 - [A console that does not report more than it knows](web-console.md)
 - [Keeping the console's statements true](console-state.md)
 - [Installing and changing a running cluster](deployment.md)
+
+## Security
+
+- [Secrets per site, and single sign-on](site-secrets.md)
 - [Rotating secrets](secret-rotation.md)
+- [Which site may call which method](rpc-access.md)
+- [Least privilege](least-privilege.md)
+- [A second approver](second-approver.md)
 
 ## The process
 
@@ -160,13 +190,12 @@ Each entry records a design decision or a run: the problem, the options with the
 - [Injecting server faults from outside, without root](fault-injection.md)
 - [What the history records, and how truth is summed](history-and-truth.md)
 - [History checker](history-checker.md)
+- [A check that shares no code with the servers](black-box-test.md)
 - [A deterministic simulation of the whole system](deterministic-simulation.md)
 - [Simulating every operator operation](simulated-operations.md)
 - [Faults that the deterministic simulation found](simulation-findings.md)
-- [Secrets per site, and single sign-on](site-secrets.md)
-- [A second approver](second-approver.md)
 - [Spin models small enough for every test run](model-checking.md)
 
 ## Bugs
 
-[bugs/](bugs/README.md) has one entry for each bug.
+[bugs/](bugs/README.md) has one entry for each bug, and lists what became of the untried suspicions.

@@ -36,7 +36,7 @@ These were decided by reasoning. Only the chosen one of each was built.
 
 ## Measurements
 
-`docs/backup.md` has the restores of 500,000 devices. With SeaweedFS 4.18 on the loopback address, one voter per site and no connected
+`docs/tasks/backup.md` has the restores of 500,000 devices. With SeaweedFS 4.18 on the loopback address, one voter per site and no connected
 device, ten requests of each kind took these milliseconds (median and maximum). It was one run, on a machine with a load of about 90 on 32 cores.
 
 | S3 server | Emergency | Cancel | Exemption |
@@ -44,6 +44,28 @@ device, ten requests of each kind took these milliseconds (median and maximum). 
 | Running | 75, 105 | 426, 442 | 400, 429 |
 | Stopped with SIGSTOP | 51, 67 | 369, 441 | 400, 408 |
 | Running again | 53, 60 | 353, 407 | 402, 405 |
+
+`fault-tests/archive_faults.py` passed at 17e43e52, with three voters per site, at a load of about 180. Medians of nine requests, in milliseconds:
+
+| Archive | No fault | Slow | Full | Corrupt | Unreachable |
+|---|---|---|---|---|---|
+| Emergency | 150 | 185 | 174 | 141 | 116 |
+| Cancel | 486 | 513 | 502 | 442 | 441 |
+
+### Restores
+
+`DEVICE_COUNT=500000 fault-tests/site_loss.py` with the build of 1eeb3226, a `file:` archive and 288 readings of history per device, on a shared 32-core machine. The load was mostly 200 to 400.
+
+| Lost | Readings lost, s | Until devices confirm a new event, s: first run; second |
+|---|---|---|
+| The region | 0.3 | 174; 173 |
+| The center | | 26; 26 |
+| Both | 0.3 | 86; 140 |
+
+The scheduled event ran in both runs, and the second run's statements were byte-identical. The first run's were not: the region had published version 2 of the result after the script had read its reference,
+17 s before the loss, and every restore returned that version. The script now reads the statement that is current at the loss. We did not find what requested version 2; no scheduled one was due.
+
+Two earlier runs failed in their set-up. The fleet's default history was 8,640 readings per device at the test's interval of 10 s, and its heap was too small for the outage.
 
 ## What remains of the merge
 

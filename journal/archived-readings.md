@@ -31,6 +31,6 @@ the deletion only frees space.
 
 `PartitionArchiverTest` compares random cuts with a replica that archives nothing, across uploads, corrections and snapshots. The deterministic simulation has no segment store, and there is no Spin model.
 `fault-tests/old_evidence.py` restarted three voters 101 days later. No segment stayed on them, and a proof was identical, also after a restore. A correction of 3 Wh changed the total by 3 Wh, and the export passed the audit.
-That was 80 devices and a `file:` archive. The time of a large restatement from S3 is not measured.
+The test first passed only on a busy machine, where slow entries caused the snapshot that flushes so few readings; it now requests one. That was 80 devices and a `file:` archive. The time of a large restatement from S3 is not measured.
 
 Two cases of `ReadingsLogTest` now let 500 and 403 days pass, instead of 365 and 103.

@@ -27,10 +27,10 @@ Not tested: S3, the archive of old readings, the OpenADR adapter, rebound and fe
 |---|---|
 | **Fixed groups defeat the ramp limit.** 3,000 thermostats of 2 kW, 70% of them behind a cloud with `group_size: 20`; 4 MW cancelled under 2.4 MW a minute. The ramp was 140 s, but all 1,465 cloud devices returned within 20 s. The report had 2.58 MW a minute. Without groups it had 1.92, in steps of 42% of the cloud's devices within 10 s | [Fixed](controlled-return.md#fixed-groups) |
 | An event that ended 30 s after another's cancel ramp got a restore window of 7,200 s instead of 333 | Bounded in 8ceb311e, independently. Not run again |
-| Just after `region add`, a center node logged an `ArrayIndexOutOfBoundsException` in `SiteClient.getPreferredChannel`. A replaced node logs that its log "has failed" | Open; no effect on a client was seen |
-| After SIGKILL, with its devices offline, a sealed event's `unconfirmed_release_count` rose from 0 to 8 | Open |
-| A default restore window of 2.5 s is shown as `restore_window_s: 2`. `hard_end` is right | Open |
-| A report's `not_released_count` included four cloud devices that had opted out, so a cancel's p99 was infinite | Open |
+| Just after `region add`, a center node logged an `ArrayIndexOutOfBoundsException` in `SiteClient.getPreferredChannel`. A replaced node logs that its log "has failed" | Both are corrected; no effect on a client was seen |
+| After SIGKILL, with its devices offline, a sealed event's `unconfirmed_release_count` rose from 0 to 8 | Fixed: it omits a device whose confirmation or expiry is in the log |
+| A default restore window of 2.5 s is shown as `restore_window_s: 2`. `hard_end` is right | Fixed: the default has whole seconds |
+| A report's `not_released_count` included four cloud devices that had opted out, so a cancel's p99 was infinite | Fixed: such an opt-out counts as the release |
 
 Our wrong guesses:
 

@@ -72,5 +72,5 @@ family 26). At 800,000 its cancel never reached 95%, and the checker found 58 vi
 Each version ran with its own simulator, and the baseline saturates the machine, so the times compare whole runs and not the
 servers alone. The event lasts 30 s, half of a reading interval, so the result's error says little about a real event.
 
-One more pair, on a third machine, compared the baseline with be5a727; [docs/performance.md](../docs/performance.md#against-the-baseline) has its times. The
+One more pair, on a third machine, compared the baseline with be5a727; [docs/performance.md](performance-of-earlier-releases.md#against-the-baseline) has its times. The
 results were 2.8% above and 4.1% below the truth, both within their 95% intervals of about ±8%.

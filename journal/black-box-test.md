@@ -1,7 +1,7 @@
 # A check that shares no code with the servers
 
 The project's tests and 12,000 new simulation seeds passed on 0.2.0, in which independent tests then found over a hundred bugs. The simulator uses the
-product's own agent, client and codecs, and its models were written with the product. One of those tests is now [`black-box/`](../docs/black-box-test.md):
+product's own agent, client and codecs, and its models were written with the product. One of those tests is now [`black-box/`](../docs/internals/testing.md#black-box-test):
 a load generator and a checker in Python, written from the documents alone.
 
 Taking it in changed its layout and added types. It also became stricter in three ways:

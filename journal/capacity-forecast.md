@@ -25,7 +25,7 @@ The daily profile from traces is deleted.
 
 ## Result
 
-[The docs](../docs/forecast.md#measured-results) have the figures. No constant was changed after the first run, on seed 7 and on the cooling loads.
+[The docs](earlier-measurements.md#forecast) have the figures. No constant was changed after the first run, on seed 7 and on the cooling loads.
 The aim was an error under 10%, and at most half of the baseline's. With exact weather all three data sets meet it. With a weather error of 1.2 °C, only the `physical` fleet meets both parts.
 
 Wrong guess: that the regression would be the limit. The weather forecast is: the same model goes from 6.1% to 12.8% on the cooling loads.

@@ -68,3 +68,11 @@ A restatement therefore lost the credit that a reading's status gave an offline,
 | `OfflineUsageTest`, `OwnershipTest`, `TimeResetTest`: 15 minutes after an unconfirmed release; a rest from the confirmation in the new region | The end of the device's own lease |
 | Four season tests whose first event never ended | The device confirms a release before the season starts |
 | Fixtures that logged no confirmation, or skipped renewals | `LoopRegion` and `SimulatedRegion` log them |
+
+## A ramp of another event
+
+`random_credit.py` with seed 1957001 left 2 of 703 curtailed intervals unpaid. An event had displaced two devices and was cancelled with a ramp before they received its command.
+A ramp starts nothing, so they continued the first event's curtailment, but its confirmation closed that event's period, and the interval went to the second event's ramp-out.
+The confirmation of another event's ramp now closes no period. The release after the ramp does, so the period can exceed the device's own end by the rest of the ramp.
+With the fix, the same seed held in all 479 curtailed intervals on real processes.
+That run kept no history, so the cause was inferred from its output, and then reproduced in `ResultParticipantsTest`. Seeds 1957002 and 1957003 passed before the fix.

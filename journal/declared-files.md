@@ -58,6 +58,19 @@ A replay is answered from it without parsing, since the file may no longer be va
 
 The goal of less code was missed: the import code grew from 5,388 to 5,997 lines. Mappings, their storage, and the qualifiers of readings are new, and outweigh the deleted guesses.
 
+That count's list of files was not kept. The following one has `client.csv`, the device, exemption and readings importers with their checks, routes, reports and commands, and `known-columns.yaml`; lines are those of `wc -l`.
+
+| Commit | Lines | Added since the row above |
+|---|---|---|
+| f5ea7f3c | 5,109 | |
+| 2c47ab47, the count of 5,997 | 5,729 | Mappings, keys and the qualifiers of readings |
+| 44df8a5a | 6,204 | Parallel tokenizing, the columns of connectors, and hooks for premises meters |
+| 1aaea3e5 | 6,221 | `CsvReader` is split into rows, `Column` and `NumberParser`, which costs 63 lines. Removed plumbing and repeated lookups save 46 |
+
+The formats and importers of premises meters are a later feature, and have another 2,736 lines. The goal is still **missed**, by 1,112 lines.
+We read every file for more to delete. No six lines occur twice, and sharing the three importers' permit took more lines than it saved.
+What is left to delete is a feature: mappings, or the parallel parser, without which tokenizing is [most of the request thread's time](device-import.md). Neither would close the gap alone.
+
 The hand-written splitter that fed parallel parsers was a second CSV tokenizer, and is deleted. The library now tokenizes on one thread, and only the checks of rows run in parallel.
 A dry run of 1M rows, five times alternately on four cores of a heavily loaded machine, took 1.3-2.4 s before and 2.9-4.3 s after for devices, and 1.3-2.0 s and 2.9-3.5 s for readings.
 Some allocations per row were removed after that, and their effect is not measured.

@@ -1,7 +1,7 @@
 # Timeouts and retries on the device
 
 **Problem.** On the poor links of `uneven-storm` (22% loss each way in bursts, 450 ms median delay), a few devices did not connect for
-9 minutes. In the [capacity model](../docs/capacity-model.md), returning devices held their state after 21 s (p95) and made 6.4M handshakes.
+9 minutes. In the [capacity model](../docs/internals/simulator.md#capacity-model), returning devices held their state after 21 s (p95) and made 6.4M handshakes.
 Both came from the rules of [retry-collapse.md](retry-collapse.md): five timeout classes that doubled up to 20 or 60 s, and a session discarded after four timeouts.
 A device in a silent outage thus threw away both sessions, and needed two exchanges in a row on each when it returned.
 

@@ -4,7 +4,7 @@
 
 Most home devices speak MQTT over TLS, and some networks block UDP, so MQTT must work. The question was whether it could be
 the only transport, which would remove CoAP, OSCORE and the session handshake. Both run on the same gateway core, so they can be
-compared on the same scenario. [docs/performance.md](../docs/performance.md#mqtt) has the reach times and the brokers.
+compared on the same scenario. [docs/performance.md](performance-of-earlier-releases.md#mqtt) has the reach times and the brokers.
 
 ## Measurements
 

@@ -6,7 +6,7 @@ The true shed must stay within 2% of the target while thermostat shed falls by 9
 released devices rebound and some devices confirm and do nothing. The shed itself cannot be metered: it is the
 difference from a load that did not happen.
 
-All figures are from the closed loop (`DispatchStudy`; the command is in docs/dispatch.md) on the timeline of
+All figures are from the closed loop (`DispatchStudy`; the command is in docs/internals/dispatch.md) on the timeline of
 `long-hold.yaml`. The alternatives are not in production code. The study gets them by replacing what devices report, so
 all three share one selection and one controller.
 
@@ -87,7 +87,7 @@ we tried a wider deadband on that side. Closed loop, 200,000 statistical devices
 | 2 | 60.7% | 95.1% | +1.4% |
 
 It trades noise for bias, and the physical fleet did not change. The fifth seed of those real runs was lost with its machine. The
-real runs in docs/dispatch.md predate the change against windup below, and the two `long-hold` series also the prompt overrides.
+real runs in docs/internals/dispatch.md predate the change against windup below, and the two `long-hold` series also the prompt overrides.
 
 ## Windup behind a slow gateway
 

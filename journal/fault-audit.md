@@ -3,7 +3,7 @@
 ## Problem
 
 The tests on one machine cannot drop unsynced writes, and their checkers were written together with the code. A model that had
-written none of the code listed the promises (now [docs/guarantees.md](../docs/guarantees.md)), read the checkers, and recorded
+written none of the code listed the promises (now [docs/reference/guarantees.md](../docs/reference/guarantees.md)), read the checkers, and recorded
 what clients saw while nodes failed on separate machines.
 
 ## Setup

@@ -44,7 +44,7 @@ The first rule, "constant for 24 hours is faulty", was wrong three times before 
 
 ## Measured
 
-`verification.FaultyMeterStudy 250000 8`, started in `simulator/` like the [dispatch studies](../docs/dispatch.md): the fleet of `field-hold.yaml`, 30% treated
+`verification.FaultyMeterStudy 250000 8`, started in `simulator/` like the [dispatch studies](../docs/internals/dispatch.md): the fleet of `field-hold.yaml`, 30% treated
 for an hour, 1% faulty meters of one kind, production qualification and verifier. Each cell is the mean change of verified over true
 kWh, against the same appliances and arms with working meters, and in parentheses the worst of 8 seeds.
 

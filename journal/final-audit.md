@@ -57,7 +57,7 @@ and late readings that restate a result. B moves 895 curtailed devices. In A the
 
 ### Promises and checks
 
-The second checker was written from [the promises](../docs/guarantees.md) and the history's format. Its client also read events, version
+The second checker was written from [the promises](../docs/reference/guarantees.md) and the history's format. Its client also read events, version
 lists and pages of rows from each node separately, about once a second. Cells are cases, with failures in bold.
 
 | Promise | Second checker | Run 1 | Run 2 | Run 3 |

@@ -4,14 +4,14 @@
 
 Production cells have five voters, but the [earlier audit](fault-audit.md) had three, corrupted no disk, and ran few registry operations.
 A model that had written none of the code recorded what clients sent and received while machines failed, and checked that record against
-P1 to P10 of [guarantees.md](../docs/guarantees.md) and these promises of the other documents:
+P1 to P10 of [guarantees.md](../docs/reference/guarantees.md) and these promises of the other documents:
 
 | Document | Promise |
 |---|---|
-| [registry.md](../docs/registry.md), [shadows.md](../docs/shadows.md) | An exemption follows its device through imports, moves and re-enrollment. A removal at a region uncovers only that region's devices. A removal leaves other exemptions. Concurrent imports of different columns all take effect. A rotated key is revoked. A device is in one region. |
-| [api.md](../docs/api.md) | Any node shows every acknowledged change. A repeated request takes effect once, and a refused one never. No response has status 500. |
-| [results.md](../docs/results.md) | A version reads the same through every node. An interval counts for one of the events that share a device. |
-| [replication.md](../docs/replication.md), [runbooks.md](../docs/runbooks.md) | Four of five voters recover a cell. A torn write is discarded. A node with other damage exits, and recovers on an empty directory. |
+| [registry.md](../docs/tasks/devices.md), [shadows.md](../docs/internals/shadows.md) | An exemption follows its device through imports, moves and re-enrollment. A removal at a region uncovers only that region's devices. A removal leaves other exemptions. Concurrent imports of different columns all take effect. A rotated key is revoked. A device is in one region. |
+| [api.md](../docs/reference/api.md) | Any node shows every acknowledged change. A repeated request takes effect once, and a refused one never. No response has status 500. |
+| [results.md](../docs/reference/results.md) | A version reads the same through every node. An interval counts for one of the events that share a device. |
+| [replication.md](../docs/internals/replication.md), [runbooks.md](../docs/tasks/runbooks.md) | Four of five voters recover a cell. A torn write is discarded. A node with other damage exits, and recovers on an empty directory. |
 
 ## Setup
 

@@ -17,6 +17,29 @@ The opposite error was there too: a node that replays its log accepts a key that
 MQTT logins need one barrier since the start. A first version left that barrier to the first sync, which would have deferred
 for ever the uploads of a client that never syncs; the shards now request it themselves. The HTTP routes already had such a guard.
 
+## A status under a revoked key
+
+A node that had missed a revocation recorded that key's power and confirmations, and its digests passed them to the other nodes. The invariant now: a status is recorded only if its key was
+valid after a barrier whose send window ended at most 2 s before its arrival.
+
+| Option | Result |
+|---|---|
+| A new barrier for every status | Adds up to 150 ms to each confirmation, and a copy of each status |
+| Drop statuses without a recent barrier | After an outage of the majority, the first rounds would find no device online. Under slow barriers, lost confirmations would cause more pushes |
+| Filter digests by revocation, and erase observations at one | Observations only advance, and a snapshot lists no revocations |
+| **Defer them** | Chosen. A shard keeps each device's newest status, and records it with its own time after the next barrier. A serving node defers nothing |
+
+The MQTT login without a majority stays: no node can tell a valid key from one whose revocation it has missed, and refusals would delay a cancel after the outage. `LoginTest` had a test for each, which
+contradicted each other. The second now requires what such a connection gets: no state, no observation, and a close after the catch-up.
+
+## Copies of a request
+
+No source address is authenticated. Whoever delivers a copy first takes the reply, and also the pushes if the device's own address is new. We wanted to treat the first replay's address as a
+second destination, which would pass the open test, but two copies defeat that. A sound fix needs the device to repeat a cookie for its address inside a protected request, which changes the firmware.
+
+The effect is that of blocking the link, except for releases. A device without replies sends hellos, and each copy of one gets a [release token](release-token.md).
+In `DeviceAddressTest`, a device whose every request is overtaken twice is released within 60 s. That test passed without a change.
+
 ## The source address of a datagram
 
 With `bind_host: 0.0.0.0`, a hello to 127.0.0.2 was answered from 127.0.0.1. A home router drops that.

@@ -41,14 +41,25 @@ Late devices join their home's earlier block, where the lowest ranks, which are 
 
 The guess that three column reads per rank would cost 4 ms was wrong. The keys take 4 bytes per device in the candidate table, in a snapshot and in each large survey.
 
+## Changes of home
+
+Rows named the home that a device had in the event, but the test for a treated home read the present registry. After an import, a treated device's former siblings became controls, and its new ones lost their rows.
+The audit's guess, a later round's draw, was not needed to reproduce it. Rows and arms now use the same records: those at the event's begin, or at the device's survey if that is later. `ArmChecker` no longer skips devices that changed their home.
+
+An import used to copy a device's record for each event of the last 30 days, which it had to load. It now stores one earlier record per change, under the device and log index, and reads no sealed event.
+The records stay on disk for good, so a premises restatement after 30 days keeps its homes too. A result reads them with one seek per page. Units for the variance and the live estimate still follow the present homes.
+
 ## Premises results
 
 The source is part of a version's method, in the event's one chain. A second chain would have needed its own collection, restatement and recovery.
 The verifier runs unchanged on a row per home, on the meters' grid.
 
-The [closed-loop runs](../docs/verification-methods.md#against-the-simulators-truth) have 1.5 devices per home, 0.8 kW of other load, solar on a fifth of the homes, 900 s meters and no baseline days.
+The [closed-loop runs](earlier-measurements.md#results-against-the-simulators-truth) have 1.5 devices per home, 0.8 kW of other load, solar on a fifth of the homes, 900 s meters and no baseline days.
 Their first seeds are 9200001, 9100001 and 9400001. The goal of a 5% margin was missed by the 16-minute event, even with 300,000 devices.
 The one-hour event was added after that, and its fleet was sized from a margin of 7.2% at 60,000 devices. Baseline days or a pre-event covariate may narrow the margin; neither was tried.
+
+At a358df18, `one_hour physical 15000 900` with the premises source covered the truth in 98 of 100 new seeds from 20240001, with a bias of -0.5% ± 0.8 and a margin of 16%.
+A repetition at 135,000 devices, where the margin is below 5%, did not finish on the shared machine.
 
 `PlaceboStudy` on the 17 Ausgrid and 22 SGSC homes, without repeating any, covered zero in 91.5-96.2% of 2,000 randomizations, with 4 or half of the homes as controls, with and without added solar.
 The skewness factor was calibrated on the same data sets.

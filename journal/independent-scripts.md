@@ -5,6 +5,40 @@ All passed, beside other load. Those on replication and on one impaired node ran
 
 `cli/src/test/fixtures/check-upgrade.sh` also passed once at a889b3c2 for each of 36f9b54, 39bdb798 and f594c82f.
 
+## After the redesigns
+
+There are now 207 scripts. At 44df8a5a, on a machine with a load average of 150 to 400, 193 passed unchanged at the first attempt. The other 14:
+
+| Script | Cause | Outcome |
+|---|---|---|
+| `core/late_amend_revives_event`, `connectors/openadr_deleted_event_dispatched` | A port was in use at the start | Both passed unchanged |
+| `results/method_change_after_retention` | We allowed 20 minutes, and it needs up to 35 | It passed unchanged, in 2,002 s |
+| `payments/move_before_cancelled_event_unpaid`, `move_interval_paid_wrongly`, `restored_source_after_cancel_pays_once`, `restored_source_pays_move_twice` | A destination can no longer curtail in the interval of the move | [Replaced](ownership-periods.md#replaced-checks) |
+| `payments/split_row_near_move`, `results/moved_device_keeps_old_meter_range` | Long rows stay whole, and `--owner-region` is gone | Replaced there too. The second passes without the option |
+| `results/import_counts_conflicting_row` | A half hour within an hourly row is no conflict any more, but part of a finer series | `ReadingsCommandTest.reportsAConflictWithARowThatCrossesAPartitionBoundary` has the script's cause. It is less strict in one respect: that half hour is reported as counted, a [known issue](../docs/known-issues.md) |
+| `environment/unrelated_columns_refuse_file` | One address can also be read as a row | It passes if it expects the message, and then imports with the row count. `CsvReaderTest.refusesAQuotedValueThatContainsRows` and `readsAQuotedValueOfSeveralLinesWithTheExpectedRowCount` |
+| `inputs/openadr_deleted_event_resumes` | A gap now has a restore window, and a cut-off region runs its logged steps itself | It passes with a window of 1 s and a link that heals within the gap: no device curtails, and the only event is cancelled. `PollingTest.cancelsAnEventThatIsDeletedInAGap` |
+| `consensus/election_skips_joint_consensus` | The leader now adds a running node itself, before the script's cut | It passes if the cut precedes the node's start. `MembershipTest.replacesVoterInStepsOfOneVoter` |
+| `operations/upgrade_diverges_replicas` | It lacks the upgrade's new step | It passes with an archive location and new bundles. `check-upgrade.sh` compares the replicas' snapshots |
+
+`dispatch/battery_command_has_no_power_limit` reads a page of the manual, and needs its new path since that commit.
+
+Each of the 16 sample files is imported, or refused with its line and cause. The exception was a home's only reading, of 60 s: the message did not say that short values must fill an interval. It does now.
+
+## At 3cc6815f
+
+We ran 201 scripts again, six of them adapted as above, at a load average of 200 to 350. The other six have replacements, of which `fault-tests/moved_payments.py` ran too, and passed. 194 passed at the first attempt.
+
+| Script | Outcome |
+|---|---|
+| `dispatch/cancel_ramp_cut_by_lease`, `offline_before_start_overshoots` | A port was in use. Both passed when repeated |
+| `results/method_change_after_retention` | The same port. It passed when repeated |
+| `operations/reset_time_credits_finished_event`, `connectors/moved_agent_forgets_its_region` | A site was not ready in time. Both passed when repeated. We did not trace that, and suspect the load |
+| `payments/preview_ignores_duration_limit` | **Failed twice.** 12 s before a limit of 90 s, the shed of 35 devices is at 80% for one round of 1 s, where 85% is required. Sampled ten times as often in one more run each, the dip was to 88%, and to 91% at 44df8a5a. So it is not new, but may be deeper. Its cause is not traced |
+| `growth/finished_events_keep_latency_and_heap_flat` | **Failed once,** and was not repeated. After 2,000 events a device's status took 1.66 times as long, where 1.5 is allowed. At 44df8a5a it was 1.40. A device's history has no pages |
+
+## At a889b3c2
+
 | Script | Commit | Runs that passed |
 |---|---|---|
 | `connectors/example_device_backlog_loop` | a889b3c2 | 1 of 1 |

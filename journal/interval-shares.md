@@ -34,6 +34,8 @@ We developed on seeds 1 to 60, and ran these once. Readings have 300 s. Each cel
 | `back_to_back`, of 580 and 630 s | `steady` | 129,813 and 152,419 | -0.21 to -0.10 | -0.14 to -0.10 |
 | `after_restore` | `physical` | None | -0.44 to +0.30 | -0.55 to +0.24 |
 
+With homes of 1.5 devices, at a358df18 and on five new seeds from 19240001, `short_displacing` gave -0.84 to -0.38 and -0.04 to +1.08, and `after_early_amend` -0.88 to -0.06 and +0.01 to +0.52.
+
 An emergency keeps a bias of about +0.5%, and the event that it displaces of -0.4%. We suspect that a displaced device sheds less than a fresh one, and did not isolate it.
 The margin still assumes an error of 75% in `handover_seconds`, and is now up to 12% where the error is under 1%. Long rows and day-matching methods get no adjustment.
 Nor do the unsettled ramps: in `after_restore` with steady loads, the first event's ramp-out is -7.8% of its shed, against a true -11.0%. That timeline failed the test of ramps, and is tested for its windows only.

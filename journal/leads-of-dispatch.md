@@ -24,4 +24,4 @@ Suspicions from reviews and independent tests, and what became of each.
 | Rests of 12 to 22 s under a limit of 25 s | Reproduced and [fixed](bugs/rest-counts-from-missed-release.md), but for [a missed displacement](bugs/late-command-exceeds-limit.md), which is open |
 | An amend makes an emergency miss its handover | Reproduced and [fixed](bugs/handover-missed-after-amend.md) |
 | The cost of the scans for busy devices and forecasts at 1M devices | Open, not measured |
-| The test of a displaced device's rest covered only format version 3 | Restored: `UsageWaiverTest.keepsTheRestOfDeviceThatIsTakenAfterItsCurtailmentHasEnded` asserts the release time in version 4. That version refuses the displacement of the older test, which [stopped the running event's shed](../docs/selection.md#overlapping-events) |
+| The test of a displaced device's rest covered only format version 3 | Restored: `UsageWaiverTest.keepsTheRestOfDeviceThatIsTakenAfterItsCurtailmentHasEnded` asserts the release time in version 4. That version refuses the displacement of the older test, which [stopped the running event's shed](../docs/internals/dispatch.md#overlapping-events) |

@@ -22,7 +22,7 @@ Each suspicion that a test or a review left untried, and what came of it.
 | The next step undoes an operator's earlier end | As the manual says. A cancel is the way to end the later steps. |
 | A start of `0001-01-01` without `duration`, over intervals with durations, means "now" | As the manual says. |
 | After an operator's cancel, an identifier that is deleted and created again between two polls stays refused | As the manual says. A server that renews `createdDateTime` with an amendment looks the same, and the cancel must be final. |
-| An OpenADR secret of 0.1.0 is a `dispatcher` | True, and [not fixable](bugs/openadr-secret-of-first-release.md). |
+| An OpenADR secret of 0.1.0 is a `dispatcher` | True [until the secrets are rotated](bugs/openadr-secret-of-first-release.md). |
 | A cut-off region follows no step | True, and open: `AmendmentTest.followsAStepInACutOffRegion` is expected to fail. |
 
 ## The seeded test

@@ -33,7 +33,7 @@ These come from reading Gridshed and Apache Ratis 3.3.1, and from earlier fault 
 | A delayed append removes later memberships from memory | Fixed earlier: `FollowerLog.acknowledgeRetransmission` |
 | The restart rule checks no quorum if the newest reply has no voters | **Refuted by reading:** a log begins with a membership, and a snapshot carries one, so only a replica without entries has none |
 | A voter on an old disk replays through a later period with one voter (3, then 1, then 3) | **Reproduced and [fixed](bugs/replay-of-sole-voter-period.md)** |
-| A former sole voter has a `cluster.yaml` as old as its disk | Outside the [fault assumption](../docs/replication.md#fault-assumption): its files are those of a sole voter, and name nobody to ask |
+| A former sole voter has a `cluster.yaml` as old as its disk | Outside the [fault assumption](../docs/internals/replication.md#what-a-node-does-when-it-starts): its files are those of a sole voter, and name nobody to ask |
 | Each center node lacks the route to another region, so one region gets no delivery | **A known issue.** Only the leader delivers (`ReconciliationTest.deliversACancelFromAFollowerWhileTheLeaderLacksTheRoute`). It takes a fault on every center node, and the region's own API still takes cancels. Deliveries by every node would triple the entries of each event, and the outbox needs one sender |
 | The deterministic simulation has no handovers | True, and no bug of the product. It has its own Raft, whose leaders change by crashes and partitions; `ImpairedLeaderTest` and `LeaderHandoverTest` run real logs |
 | With an fsync of 3.5 s on all voters, every node reports that it is not ready, although the site serves | **Refuted.** Under two writes a second, such a cell [refused every read](bugs/slow-cell-confirms-nothing.md), so the report is right |

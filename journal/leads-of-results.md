@@ -26,4 +26,4 @@ Suspicions of independent tests and of earlier fixes, and what became of each.
 | A moved device's history stays in its former region | As above, and a documented limit |
 | MQTT logins and observations under a revoked key on a lagging node | [Reproduced](bugs/revoked-key-on-lagging-node.md). The login is fixed while the node has a majority. The status is a known issue, with expected failures. |
 | The console's proof of a moved device was never viewed | Refuted: in Chromium, on real processes, it showed the rows of both regions, matching hashes and the command line's total |
-| Statements, lagging nodes and removals were only read | The [random payments](../docs/development.md#random-payments) now cover them |
+| Statements, lagging nodes and removals were only read | The [random payments](../docs/internals/testing.md#black-box-test) now cover them |

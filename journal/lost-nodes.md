@@ -87,12 +87,35 @@ One run each, on a shared 32-core machine with a load average of 60 to 200. Time
 | `zone-loss.yaml` at 2M, seed 11 | 2.9 s, 3.1 s | 14.7 s; 17.4 s for the fleet | 0 | All; margins of 0.8% of the target until the further restart |
 | The same, seed 12, beside that run | 8.7 s; 12.8 s for the fleet | 13.3 s; 15.5 s for the fleet | 0 | Margins rose to 11% while the overloaded devices were silent |
 
-Both runs at 2M miss the cancel's target of 3 s. The restarted voter needed 6 s to start and 10 s more to catch up, during which the region had no majority. The 10 s match the timeout after which
-a leader replaces a silent connection. We did not trace why devices were still slow 14 s after that.
+Both runs at 2M miss the cancel's target of 3 s. The restarted voter needed 6 s to start and 10 s more to catch up, during which the region had no majority. The next section has the causes.
 
 Three black-box runs of 240 s with six voters in three zones, in which whole zones were killed, paused or cut off at random, had no violation (seeds 21 to 23).
 
 In the first run of the table, the fleet connected slowly while the load average was above 300, and one node was left with 158,000 sessions instead of 96,000. We have no such run of the earlier firmware.
+
+## Where the time of `zone-loss` went
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| A restarting voter's three status rounds each waited 3 s for the lost zone. The timeout for silent connections, which we had blamed, played no part | A round ends once its replies suffice | From the listening process to the control log ready: 8.1 s on a busy machine before; 2.1 and 2.9 s after. `CatchUpTest`: 10.3 s to 2.8 s |
+| While the cell has no majority, devices move between nodes, which then all push as primaries | The shorter outage | Capacity model, 1.33M devices, an outage of 7 s instead of 16 s: 1.4 pushes per release instead of 2.6; p95 1.8 s instead of 2.4 s |
+| A shard's datagram budget stayed at its last value until the next burst. At its floor, four nodes need 14 s for this cancel, as measured; we did not read the budget in those runs | It returns to its initial rate with a time constant of 20 s | Not separated |
+| A query was hedged only if one node was missing, so the first round after a zone's loss waited for the timeout of 1.5 s | It is also hedged without one zone | Found by reading, and shown by a test. Not timed on real processes |
+| A standby waited 1 s for a primary that had restarted, and so had no sessions | It does not wait for 50 s after a peer's digests resume | `PushTest`: every device within 0.45 s. Not timed on real processes |
+
+Making a refused session a standby was tried in the model and not kept: 2.0 s instead of 2.4 s after an outage of 16 s, and no gain after 7 s.
+
+These runs were at 1aaea3e5, which has the first three changes, on a 32-core AMD EPYC machine. Times are the worst region's p95 and p99. `benchmarks/shed_margins.py` gives the last column.
+
+| Scenario | Dispatch | Cancel | Measured sheds within their margin; largest margin |
+|---|---|---|---|
+| `zone-loss.yaml`, seed 4, 20 ms between zones | **3.47 s**, 3.71 s; first command after 2.32 s | 1.61 s, 1.82 s | 16 of 16; 0.82% |
+| `zone-loss-during-cancel.yaml` | 2.11 s, 2.30 s | 1.31 s, 1.48 s | 10 of 10; 0.82% |
+| `two-nodes-lost.yaml`, the requests at 66 s | 18.2 s, 28.1 s; all within 60 s | 11.7 s, 16.7 s; all within 60 s | |
+| `zone-loss.yaml`, seed 1, while two more fleets of 2M booted | **58 s, 138 s** | **17 s, 38 s** | **1 of 7; 22%** |
+
+The first three ran at once, with their requests apart in time. The last row is our mistake: three such runs need more than 32 cores while they boot, and seeds 2 and 3 missed their start times.
+It does show what an overloaded machine gives. None of the four had a violation.
 
 ## Changed tests
 

@@ -10,7 +10,7 @@ and some firmware ignores it. Meters report running totals, and a charger delete
 1. A profile is written only on an idle connection, from the directive as read at that write. A directive is confirmed only by the result of its own call.
 2. On any clock that passed verification, a profile ends before its lease.
 3. A charger gets 0 A only after a profile has expired on it or its model.
-4. Each reading is the difference of two stored registers, and a boundary's first stored register is final. It is an aligned sample, or is flagged as an estimate. A boundary's sample is answered only when it is stored.
+4. Each reading is the difference of two stored registers, and a boundary's first aligned register is final. Any other is flagged as an estimate. A boundary's sample is answered only when it is stored.
 
 ## Decisions
 
@@ -40,12 +40,24 @@ A marked period keeps only its ends, so a device has two registers plus two per 
 Rejected: delaying a new sample until the backlog is quiet, which was already a special case for triggered samples and only shortens the window; and deriving readings when a register's entry is applied,
 which is atomic but bypasses the proposer's checks of ownership and plausibility.
 
+### Late samples
+
+An estimate was final too, so a sample that came 30 s late was lost. In `SampleOrderTest`, an interval of 600 Wh kept an estimate of 346 Wh, and all 100 seeds failed.
+
+The set now keeps interpolated registers and their neighbors. A late sample waits beside its estimate until every consecutive estimate has one. Then all are replaced, their period becomes incomplete, and the
+usual steps store actual readings, which the store already prefers. Replacing one register alone would break the meter's total, because the store keeps the first of two estimates.
+A completion names its registers, so one that was derived from a replaced estimate is ignored.
+
+A charger without aligned samples now fills its 256 registers in 21 hours. The first version then estimated each dropped boundary again, in an endless loop of requests.
+
 ## What failed
 
 - A ramped release reached the adapter as a shorter curtailment. A probe could start under it, and so restart a curtailment after a cancel. Directives now mark it.
 - A full sample buffer dropped its oldest entry, which was the boundary that the charger kept repeating. After 10 hours without a cell, 53 of 120 intervals were stored.
 - The test with `ocpp-rpc` also compared intervals before the event with aligned samples, which a charger that is not yet configured does not take. It failed once, and now compares those from the event's start.
 - Its next failure was a defect: a triggered sample fell on a boundary, overtook the queued ones, and was stored first, so that they were discarded.
+- A constant delay looked like a slow clock. In `mixed-fleet.yaml` on an overloaded machine, 33 of 30,000 chargers were 1 or 2 Wh off. In the five that we read, the last boundary had been answered after 15 to 19 s,
+  too early for an estimate to precede it, so it must have been discarded. With a delay of 12 s, `ChargerReadingsTest` lost every reading. The round trip of the connector's own calls now excuses that much of a sample's age.
 - An outdated idle status overwrote a measured power with 0.
 
 ## Runs
@@ -80,11 +92,13 @@ All three treated stations had estimated readings.
 Without `qualified_models`, that run's target of 8 MW was met only after 190 s, with 6.6 MW at first: the chargers stayed at 6 A, and the reboots ended the first probes.
 Its history first failed P2, because one directive can become several profiles. For equipment, P2 now compares only the event.
 
-A second run had 1,800 chargers among 6,000 devices, with 3% for each quirk but the two that outlast an expiry. It had no violation. Its result of 361.4 kWh (95% interval 334.6 to 389.0) was 7.9% above the truth.
+With [handovers](connector-link.md#a-paused-or-cut-off-process), the exemption was acknowledged 16 and 17 s after the cut in two runs, where it had waited for the repair. In the second, the pause lasted 100 s, and the cancel's
+p95 was 31 s (p99 33 s). The first had 1.6 s only because the cut had emptied the process that was then paused; the scenario now moves chargers back. Neither had a violation.
+
+Another run had 1,800 chargers among 6,000 devices, with 3% for each quirk but the two that outlast an expiry. It had no violation. Its result of 361.4 kWh (95% interval 334.6 to 389.0) was 7.9% above the truth.
 The live measurement was high by as much, while the fleet's summed power fell by the true shed, which suggests the draw of the control group. No other seed was run.
 
 ## Open
 
-- A connector that is cut off from its cell keeps its chargers, although another process might serve them. It cannot tell that from a cell that is down, when closing would take away their authorization and the clear at expiry.
 - Qualification is per process. It belongs in the control log.
 - The session is deterministic and has its own test with random faults, but is not part of the whole system's simulation.

@@ -89,7 +89,7 @@ hides targets as the Definition's section on object privacy requires.
 
 ## Device clients
 
-The Python example was written from docs/device-protocol.md without reading the agent. It and the Mosquitto and
+The Python example was written from docs/reference/device-protocol.md without reading the agent. It and the Mosquitto and
 Californium clients passed every protocol step at the first run. The page lacked four things, which it now has: which
 time locates the reading grid, how long to wait for an MQTT reply, that the first sync follows the SUBACK, and that a
 test bench needs a second device as the control group.

@@ -22,7 +22,7 @@ A written description with a test that samples responses covers only what the te
 role, parameters and record types, the server enforces these declarations, and the description is derived from them by
 reflection. One test compares the files under `docs/` with what the nodes serve. Another calls every described route with
 the next lower role, and lists the routes that need no token. The description carries no value ranges or field
-documentation; those are in `docs/api.md`.
+documentation; those are in `docs/reference/api.md`.
 
 ## Errors during an upload
 

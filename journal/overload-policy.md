@@ -4,7 +4,7 @@
 took 125 s. The node had a burst hold, an urgent queue with four conditions, two retry budgets and a fixed push rate, each added for one overload.
 A run at 5M needs many machines and does not repeat, so no change had been measured alone. [device-retries.md](device-retries.md) has the agent's side.
 
-Unless stated, figures are seconds of the [capacity model](../docs/capacity-model.md): one cell of 1.71M devices at 1/50 scale, seed 1. A pair is p95 / p99.
+Unless stated, figures are seconds of the [capacity model](../docs/internals/simulator.md#capacity-model): one cell of 1.71M devices at 1/50 scale, seed 1. A pair is p95 / p99.
 The model and the agent changed while we worked, so figures compare only within a row.
 
 ## The model, and what it showed first

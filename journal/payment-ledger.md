@@ -43,4 +43,11 @@ One run each, on 6 cores shared with builds. The first preceded the support of p
 
 The first run failed one check: 4,482 of 49,500 homes that had opted out immediately before an event were paid for it. In a repetition with three events, all such rows were controls.
 The cached survey's stale candidates were checked only when a round selected them. The ledger assumed that a row proves eligibility. At 10,000 devices, where a survey expires sooner, the check held.
-The first round now repeats a survey that has a restricted candidate (`SurveyCacheTest`). That delays the round by one scan, whose time was not measured. In two events on 110,000 devices, none of 6,600 opted-out homes then had a row.
+A first fix repeated a survey that had a restricted candidate. It delayed the first round by a scan, and missed devices that another event had used, and restrictions that committed after the planning.
+
+**Invariant:** a device has a row only if it has a curtailment period, or a round at or after the event's start found it unrestricted when that round was applied.
+The state machine keeps the other candidates in `restricted_candidates`, and the first fix is deleted. This also covers an opt-out between a scheduled event's selection and its start, in both arms.
+Rounds sample the restrictions, so a control that opts out between the start and the next round has no row.
+
+At 17092fd0, one run of the whole script on an overloaded machine held every check: 110,000 homes, 15 events, 1,549,729 amounts and 105,256 billing rows, and no amount for an opted-out home.
+A run took 86 s, during which a cancel took a median of 0.411 s, against 0.423 s before it. In an earlier attempt, at a load of 300 on 32 cores, the fleet did not connect within 900 s.

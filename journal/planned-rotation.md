@@ -70,8 +70,53 @@ The allowance is still at most the measured rebound, so meters that show nothing
 The same runs showed that the alarm `unsustainable` was useless at the quote: it came in the first 2 minutes on 17 of the 24 days. Successive plans differ by 7%, because their steps fall differently on the waves of rotation, and each demanded the whole margin again.
 A target that a plan has held now keeps that verdict until half of the margins is gone.
 
-On 100 new days, [82 held](../docs/plan.md#measured-results), and 3 of those raised the alarm. That was at 9dba4f88, before homes were randomized as a whole.
+On 100 new days, [82 held](earlier-measurements.md#quotes), and 3 of those raised the alarm. That was at 9dba4f88, before homes were randomized as a whole.
+
+## The misses are the control group's noise
+
+On three days with a limit of 1 hour, we computed the exact sampling error from the simulator's baselines: the control group's mean times the treated count, less the treated devices' own baseline.
+In the last interval the true shed was off by +6.9%, -6.8% and -9.0%, and that error accounts for +6.9%, -6.2% and -7.9%. What remains in the last four intervals is within 3.1%, and within 1.4% in 10 of the 12.
+So only a lower variance can help. At a used share of 80%, a 15-minute mean has an error of 1.5 MW from thermostats, 1.0 from water heaters and 1.1 from chargers, against quotes of 20 to 50 MW.
+
+| Attempt, on seeds 300 to 481 | Result |
+|---|---|
+| Regress on rated power and the last day's readings (offline) | At most 2.5% less error. It is the phase of cycling, not a lasting difference between devices |
+| Smooth the control mean with local lines or parabolas of 10 minutes to 4 hours (offline) | All seven were worse on all four days. The noise has a period of about 80 minutes, like the curvature of the load |
+| Rotate no replacement whose limit falls within the restore window | 5 of 16 days held, as before, with the same standard error |
+| Draw strata of low yield later, beyond half | The final standard error fell by 2% to 3% on four days. Not kept |
+| Subtract each batch's difference from the remaining controls at its selection | Not built. The autocorrelations promise 11%, and each node would have to sample every batch |
+
+A 1-hour day needs about 20% less error to hold on 6 days in 10, and none of these gives that.
+
+## A floor on spare devices
+
+Wrong guess: that only days with a limit of 1 hour mattered, so only those were tuned on. The next 100 days held on 82 again, and 7 of the 18 misses had another limit or none.
+Most of those fell to 89% to 95% in their last half hour. An event without a rebound had only 0.15 spare devices for each later addition, and ended with almost no control group: 137 of 20,000 devices in one test.
+
+Each row is `QuoteStudy physical 6 500000 FIRST LAST 0` in series of 8 to 10 days. Cells are the days that held in every 15 minutes.
+
+| Spare devices | Seeds | All | No limit, 3 or 4 hours | 2 hours | 1 hour | Held in every hour | Mean quote |
+|---|---|---|---|---|---|---|---|
+| 0.15 and the error terms, at 1aaea3e5 | 3021 to 3120 | 82 of 100 | 50 of 55 | 22 of 24 | 10 of 21 | 97 | 103 MW |
+| 0.25 and the error terms; stopped early | From 4001 | 42 of 47 | 28 of 29 | 13 of 13 | 1 of 5 | 46 | 105 MW |
+| **0.15 and the error terms, but at least 0.25** (5437c8ec) | 5001 to 5100 | **87 of 100** | 55 of 56 | 17 of 17 | 15 of 27 | 94 | 98 MW |
+
+The second failed three tests that bound the margin of events with rotation, and was dropped. The first two rows guided the third, which ran once, on 1aaea3e5 with that change alone.
+The aim of 85 days is met, by less than the count's standard error of 3. The floor hardly affects days with a limit of 1 hour, so their better result is chance.
+Two quotes were 0, which counts as a miss. One had a limit of 4 hours on a mild evening: an event as long as its limit replaces its devices just before its end. The lowest interval of any other day was 84%, and 5 days that held raised `unsustainable`.
+
+The bisection, to 5% of the quote, finished on only five of those days, for lack of CPU time:
+
+| Seed | 5001 | 5002 | 5003 | 5010 | 5011 |
+|---|---|---|---|---|---|
+| Limit, hours | 1 | 2 | None | 1 | 4 |
+| Quote, MW | 29.5 | 63.3 | 178.5 | 50.4 | 108.2 |
+| Highest target that held | None from 65% | 130% | 115% | 150% | 120% |
+
+On the four days with such a target, the mean quote is 78% to 81% of it, so the aim of 85% is **missed** on this sample. Before the floor it was 91% to 98% on seeds 3001 and 3006, which have no limit.
+The two aims conflict at this size: the bisection finds the target that one day's noise lets pass, and a quote must pass on most days. The `field` fleet was not run again.
 
 ## Changed tests
 
 `QuoteTest` overloads its event with 1.6 times the quote instead of 1.35, because the quote now has more spare devices: at 1.35 the event ended at 77% of its target, and the test needs under 50%. Its assertions are unchanged.
+It now uses 1.4, the lowest multiple of 0.05 that passes: the event ends at 34% of its target, and at 60% with 1.35.

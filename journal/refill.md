@@ -37,3 +37,21 @@ Eight events of 10,000 devices started from 15 s after each start. No node exite
 
 These times come from the event's status, and cluster at 0.4 and 1.2 s, probably because its counts are cached. They exclude a delay of seconds,
 but cannot show one of 10%. That needs the simulator's history and an idle machine.
+
+## Reach time on an idle machine
+
+`scenarios/refill.yaml` at 1aaea3e5, on a 32-core AMD EPYC machine: three voters with 1 GB heaps, a store of 5.2 GB, and 50,000 commands per request. No node exited, and there was no violation.
+Times are p95 in seconds, for requests 11, 21 and 31 s after the follower's start, and their cancels 5 s later.
+
+| The follower started on | Events | Cancels |
+|---|---|---|
+| Its intact disk | 1.42, 1.34, 1.28 | 1.29, 1.26, 1.17 |
+| An empty disk, first time | 1.48, 1.35, 1.32 | 1.28, 1.24, 1.20 |
+| Second time | 1.36, 1.30, 1.27 | 1.24, 1.22, 1.09 |
+| Third time | 1.37, 1.27, 1.15 | 1.22, 1.15, 0.68 |
+| The same, 74 to 94 s after that start | 0.53, 0.56, 0.58 | 0.50, 0.52, 0.52 |
+
+The refill adds at most 4% to a restart. The restart itself more than doubled the reach time for 35 s, because standbys waited for a primary without sessions; [that is fixed](lost-nodes.md#where-the-time-of-zone-loss-went).
+
+**No refill of that run ended.** We had expected 52 s at 100 MB/s, and restarted the follower every 68 s, so there is only one intact restart. The last refill had installed its 6.1 GB, and was not ready when the cluster stopped after 130 s.
+The transfer is serial, with two calls and an fsync per file: on a busy machine, 556 small files took 24 s. So this one probably needed just over 130 s. The scenario now has one refill, and 280 s for it; that version has not run at full size.

@@ -40,7 +40,7 @@ A successor with fewer readings than the settled version is not booked. Otherwis
 A delivery can reach a cell before the copy of its decision does. A restored center then had a polled OpenADR event without its remote identifier, and missed its deletion.
 The delivery now carries that identifier. Cancelling every event without a document was rejected: it may be served, or come from another server.
 
-A refusal that reached neither the archive nor a cell remains a [limit](../docs/guarantees.md#after-a-lost-site). The alternative is an isolated center that cannot refuse while its archive is down.
+A refusal that reached neither the archive nor a cell remains a [limit](../docs/reference/guarantees.md#after-a-lost-site). The alternative is an isolated center that cannot refuse while its archive is down.
 
 ## What stays of the merge
 

@@ -69,7 +69,7 @@ a standby that missed it treated the device as offline. And a device that was wa
 A third is left: a returning device gives up a session after four timeouts, within 4 s, and a standby's new handshake is then routine.
 
 980043c let it keep an established session for seven timeouts, and retry promptly at each node until that node had answered. We ran it in turn with
-be5a727 on the storm over 30 s with a throttled disk ([method](../docs/performance.md#storms)), and not on the burst for which it was meant:
+be5a727 on the storm over 30 s with a throttled disk ([method](performance-of-earlier-releases.md#storms)), and not on the burst for which it was meant:
 
 | Commit | Dispatch, worst region: p95 | p99 | Cancel, worst region: p95 | Returning devices, p95 | Backlog |
 |---|---|---|---|---|---|

@@ -77,6 +77,9 @@ For the same reason the two ages were measured one after the other and not alter
 The heap was between 35.9 and 36.2 MB at every tenth of the generation. Heap and results meet the target, and the restore shows no growth within its noise. Most requests miss it, by 0.02 to 1.4 ms. The likely cause
 is that random keys miss a cache of 64 MB more often in a deeper tree; no profile was taken. A device's history misses it because the response itself grows, and needs pages.
 
+A later run at 44df8a5a, with 200 opt-outs per event, was stopped after 175,000 events, 35M opt-outs and 14 GB: on a machine at a load of 200 to 500, a tenth took 8 to 15 minutes.
+The heap after each tenth was 57, 56, 36, 44, 52, 52 and 36 MB with the serial collector, so it shows no growth within that noise. It wrote no final snapshot, and so has no restart time or latency.
+
 ## Replaced tests
 
 | Old | New |

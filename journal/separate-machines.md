@@ -133,7 +133,7 @@ its history, and there was no time to repeat the run. Shards are equal samples, 
 
 One run each, at that commit unless stated, with 0 violations. **Bold figures miss their target.** They precede the changes of
 [retry-collapse.md](retry-collapse.md) and [cell-restart.md](cell-restart.md), and were not repeated for want of machines.
-[docs/performance.md](../docs/performance.md#one-node-per-machine) has the commands.
+[docs/performance.md](performance-of-earlier-releases.md#one-node-per-machine) has the commands.
 
 AMD EPYC virtual machines with 4 GB per core, whose speeds differ by up to a factor of 2. The MTU is 1,500 bytes, and the center's
 round trips to the regions are 10-40 ms. A machine's network carries about 130,000 round trips a second and takes 1-2 of its

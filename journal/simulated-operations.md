@@ -74,6 +74,19 @@ find ran in six more ranges. No schedule was written for any fault, and every fa
 The first workload found 10 of the 22 in 300 seeds. We then added readings imports, one busy device and early `pending` answers in
 some seeds, and required a release before every redirect instead of only after a cancel. We did not measure these separately.
 
+## The cost of a seed
+
+A seed takes about 3 CPU seconds on a loaded machine, and each JVM first spends about 150 s in its compiler. We looked for a gain of several times at 44df8a5a, and found none.
+
+| Guess | Finding |
+|---|---|
+| Files, `fsync` and key generation | The files are in memory. Signatures and the archive's cipher take 4% |
+| The collector | 6% |
+| Huge pages | 250 instead of 266 CPU seconds for 40 seeds, in one run |
+| One hot spot | The largest are the check of `device show` at 9%, the standing survey at 7%, and applying entries at 7%. Interface calls take 10%, across all code |
+
+A seed runs dozens of periodic tasks on each of 9 to 15 nodes for 250 simulated seconds. Only fewer nodes, polls or checks would cost much less, and each would weaken it. Give each process thousands of seeds.
+
 ## Sweeps
 
 | Commit | Seeds finished | Failed |
@@ -87,6 +100,15 @@ some seeds, and required a release before every redirect instead of only after a
 
 The last run repeats the range whose failures we had just fixed, so it is no independent sample. Most late faults needed two site
 losses with no backup between them. The restore infers the center's state from what the cells happen to hold, and we expect the next fault there.
+
+After the redesigns, with new seeds from 7000000 in ranges that were cut short. The targets of 50,000 passing seeds, and of 20,000 on the final code, are **missed**: the machine was shared, and [seeds fail](bugs/open-seeds.md).
+
+| Commit | Seeds finished | Failed |
+|---|---:|---:|
+| 44df8a5a | 5,000 | 3, and one by the sweep's heap limit |
+| 6fa97fcb | 1,092 | 1 |
+| 16e3111c | 1,820 | 0 |
+| 923000f0 | 11,415 | 5 |
 
 That run covered 271 simulated days, and took about 15 minutes in up to 176 processes on 8-core virtual machines.
 

@@ -17,7 +17,7 @@ small stratum, and the total would be too low by their whole shed.
    any size; a small group costs only precision, and the interval reports that. Chosen.
 
 `AccuracyTest` holds this at 5,000 devices, where about half of the strata are below the minimum. The study's figures are in
-`docs/verification-methods.md`: no configuration has a bias beyond two standard errors. The standard deviation at 20,000 devices
+`docs/reference/verification-methods.md`: no configuration has a bias beyond two standard errors. The standard deviation at 20,000 devices
 is 3.5%, and 1.2% at 200,000, so a small demo cannot be expected to land within 1.5% of the truth.
 
 ## Rounding does not average out

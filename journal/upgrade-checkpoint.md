@@ -47,6 +47,15 @@ The conversion is a list of steps over the snapshot's messages, and unchanged fi
 Deleting listeners, prefetching and every member that neither the replay nor a step reaches later removed 3,000 of the copy's lines (ec9db464).
 A new step that needs a deleted query takes it back from that commit.
 
+From f5ea7f3c to 3cc6815f, with every other change of that time, and a moved file counted as both:
+
+| Lines | Added | Deleted |
+|---|---|---|
+| `core.region` | 4,984 | 2,651 |
+| `core.center` | 3,822 | 2,445 |
+| `core.readings` and `region.readings` | 2,822 | 750 |
+| `migration`, of which 1,332 are neither the frozen copy nor messages | 14,953 | |
+
 | State, without events | Conversion in three runs, on 4 cores of a loaded machine | Heap before, during and after |
 |---|---|---|
 | A center with 5M devices | 3.8, 4.0 and 5.3 s | 397, 766 and 397 MB |
@@ -61,5 +70,9 @@ Until the checkpoint, the center also holds its decisions and audit log in memor
 - `check-upgrade.sh` runs 11 nodes and 1,000 devices of the old release. It passed once from each of the four commits, in 620 to 704 s, with 2,234 to 2,346 distinct commands.
   That was before the steps for curtailment periods existed. From 36f9b54 and f5ea7f3c, the loaded machine let the scheduled event begin before the last site was upgraded.
   With those steps it passed from 36f9b54, 39bdb798 and f594c82f. With record stores and the trimmed copy, it passed from 36f9b54, f594c82f and f5ea7f3c, and was not run from 39bdb798.
+- At f0ca1691, with the final formats, it passed once from each of the four commits, side by side at a load average of 300 to 500: 1,264 to 1,283 s, and 2,442 to 2,596 distinct commands.
+  Each run has SIGKILLs, lagging followers, running events and a recent move. At that load the scheduled event began before the last site was upgraded.
+- That script required a positive shed of each event. Two of them last 30 s, with totals such as 278 and 294 Wh at standard errors of 134 and 98 Wh, so it failed by chance.
+  Only the long event keeps that check. All three now need measured intervals, a nonzero total with a positive upper limit, a passing audit, and a treated row for each device that curtailed by its own log. A second reader accepted that.
 - Removed, since they applied old entries to the live state machines or tested the fetcher: `Version1ReplayTest`, and one case each of `OpenAdrTableTest`, `UsageWaiverTest`, `RequestRunnerTest`,
   `CompactRoundTest` and `DivergedReplicaTest`. `ConversionTest` took over the two that concern converted state: former members of an exempt home, and a decision's principal.

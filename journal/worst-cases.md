@@ -4,7 +4,7 @@
 
 The overload policy, release tokens, partitioned observations, compact rounds and the new datagram path were each measured alone, in
 simulated time or on one busy machine. Only separate machines show them together at full size, with a real loss of unsynced writes.
-[Performance](../docs/performance.md#one-node-per-machine) has the set-up and the figures at 88ad372a. Every figure here is one run with 0 violations.
+[Performance](performance-of-earlier-releases.md#one-node-per-machine) has the set-up and the figures at 88ad372a. Every figure here is one run with 0 violations.
 
 ## One cell first
 

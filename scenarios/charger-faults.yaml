@@ -23,10 +23,12 @@ timeline:
   - {at_s: 115, action: reboot_devices, devices: {fraction: 0.5}, mode: reset, spread_s: 10, downtime_s: 5}
   - {at_s: 260, action: partition_link, from: {connector: ocpp, role: leader}, to: {region: north}, duration_s: 70}
   - {at_s: 261, action: set_exemption, devices: {curtailed_by: E1, fraction: 0.02}, retry_until_s: 400}
+  # The cut has moved every charger to the other process. Those that reboot return.
+  - {at_s: 335, action: reboot_devices, devices: {fraction: 0.5}, mode: reset, spread_s: 10, downtime_s: 5}
   - {at_s: 360, action: cut_server_power, servers: {region: north, role: leader}, save_as: failed}
   - {at_s: 390, action: restart_server, servers: failed}
   - {at_s: 450, action: amend_event, event_id: E1, target_mw: 11}
   - {at_s: 450, action: pause_server, servers: {connector: ocpp, role: leader}, save_as: paused, trigger: {added_device_fraction: 0.05, timeout_s: 5}}
   - {at_s: 457, action: cancel_event, event_id: E1, restore_window_s: 30}
-  - {at_s: 477, action: resume_server, servers: paused}
+  - {at_s: 550, action: resume_server, servers: paused}
   - {at_s: 660, action: request_results, event_id: E1, retry_until_s: 715}

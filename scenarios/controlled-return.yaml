@@ -1,5 +1,6 @@
 # Four regions return the same load in four ways: within a rebound limit, at an end, at a cancel, and after the loss of the cell.
-# Each has a ramp share of 1.3 MW a minute. At this time factor, the decay of the shed adds about 1 MW to max_ramp_mw_per_minute.
+# Each has a ramp share of 1.3 MW a minute. At this time factor, the decay of the shed takes about 1.1 MW of it,
+# so the restore windows of the two events that end outlast the run.
 name: controlled-return
 duration_s: 1200
 seed: 1

@@ -137,7 +137,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [After a large decrease, the shed rose again on loads that do not rebound](decrease-reserve-without-rebound.md)
 - [After a rebuild, no region owned a part of a device's history](rebuild-leaves-time-without-owner.md)
 - [After a restore of the center, the grid operator could not cancel a newer event](openadr-cancel-after-restore.md)
-- [An OpenADR secret of 0.1.0 is a `dispatcher` (not fixable)](openadr-secret-of-first-release.md)
+- [An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated](openadr-secret-of-first-release.md)
 - [An agent that recorded a far-future interval recorded no earlier one](far-future-interval-stops-readings.md)
 - [An amend made an emergency miss its handover](handover-missed-after-amend.md)
 - [An amend that repeated the start needed a confirmation](amend-repeats-start.md)
@@ -294,7 +294,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and cost, a
 - [`token list` failed permanently after a restore](token-list-after-restore.md)
 - [Open seeds of the deterministic simulation](open-seeds.md)
 
-What became of each untried suspicion is listed by area: [access](../leads-of-access.md), [console](../leads-of-console.md), [dispatch](leads-of-dispatch.md), [openadr](leads-of-openadr.md), [operations](leads-of-operations.md), [registry](leads-of-registry.md), [replication](leads-of-replication.md), [results](leads-of-results.md).
+What became of each untried suspicion is listed by area: [access](../leads-of-access.md), [console](../leads-of-console.md), [dispatch](../leads-of-dispatch.md), [openadr](../leads-of-openadr.md), [operations](../leads-of-operations.md), [registry](../leads-of-registry.md), [replication](../leads-of-replication.md), [results](../leads-of-results.md).
 A second reader has [reviewed the changed checks](../review-of-changed-checks.md). The independent tests' [scripts and their results](../independent-scripts.md) are listed too.
 - [One slow flush kept a stalled leader for good](slow-flush-blocks-handover.md)
 - [A reboot during a displacement shortened the rest](reboot-during-displacement.md)

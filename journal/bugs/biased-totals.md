@@ -17,7 +17,7 @@ seeds from 100001 once. Readings are of 300 s. A figure after ± is a standard e
 
 The 91% of `after_rest` did not recur on these seeds, with a smaller fleet.
 
-We ran every row again at 091f13dc, on seeds from 700001; [the manual](../../docs/verification-methods.md#against-the-simulators-truth) has those figures. No bias moved by more than two standard errors of the difference.
+We ran every row again at 091f13dc, on seeds from 700001; [the manual](../earlier-measurements.md#results-against-the-simulators-truth) has those figures. No bias moved by more than two standard errors of the difference.
 The largest changes are those of `missing_peaks`, to +7.5 ± 0.7, and of both arms, to -17.1 ± 0.7. The intervals of the biased cases covered the truth in 95-100% of the runs, and the others in 92.5-96.5%.
 
 ## Beside a narrower event: removed at its cause

@@ -1,6 +1,6 @@
 # No event credited the interval of a move in which the new region curtailed
 
-**Found by** the [random payments](../../docs/development.md#random-payments), seed 4 for 40 s: one of 217 curtailed intervals.
+**Found by** the [random payments](../../docs/internals/testing.md#black-box-test), seed 4 for 40 s: one of 217 curtailed intervals.
 
 **Cause.** The reading belonged to the owner at the interval's start, where no event had the device.
 

@@ -30,14 +30,14 @@
 
 | Exception | Condition |
 |---|---|
-| A lost cell's unmerged local actions, readings, command history and versions; a lost center's other pending requests and versions | [After a lost site](../../docs/guarantees.md#after-a-lost-site). `pending` promises only the effective regions. This is wider than that for a pending amend that one region has applied. |
+| A lost cell's unmerged local actions, readings, command history and versions; a lost center's other pending requests and versions | [After a lost site](../../docs/reference/guarantees.md#after-a-lost-site). `pending` promises only the effective regions. This is wider than that for a pending amend that one region has applied. |
 | A reading counts as stored up to 40 s before its acknowledgement arrives | The longest delay of a simulated link |
 | No progress on an impaired link, or without a quorum | The conditions of P4 and P9. Convergence after the faults is checked without exception. |
 | A command that arrives expired ends the running curtailment at its arrival | P5 refers to the newest command that the device has received |
-| A late stratum's readings count from its start | [Documented](../../docs/selection.md#devices-that-join-later); the start cannot follow the device's first command |
+| A late stratum's readings count from its start | [Documented](../../docs/internals/dispatch.md#selection); the start cannot follow the device's first command |
 | A moved or removed device's reading need not be in a store when it is acknowledged | It may be in an outbox. It must be in its owner's store at the end. |
 | `CoverageHistoryTest` expects no new coverage from an exemption that a region has removed | The removal also ends it for those devices' homes. Other regions' devices keep their expectation, and `ExemptionModel` checks each device. |
-| A settled version lacks a later reading | Only if its rows were read before the loss of its region, and the replacement does not list it. It [stays the newest](../../docs/backup.md). |
+| A settled version lacks a later reading | Only if its rows were read before the loss of its region, and the replacement does not list it. It [stays the newest](../../docs/tasks/backup.md). |
 
 The first attempt also removed the exception for the outbox of a removed device. Four of 300 seeds failed. The one that we traced was of a device that had been removed and enrolled again, and we restored that part.
 

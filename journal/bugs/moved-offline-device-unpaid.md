@@ -22,7 +22,7 @@ Seeds 1 to 3 of the random payments had 2,661 curtailed intervals, 491 of them o
 **What remains.** A run of seed 4 for 40 s failed on one of 217 intervals: the new region curtailed a device for 5 s of the interval in which it had moved. That reading belongs to the former region, by its start.
 That was [fixed later](interval-of-move-unpaid.md), and so was the [cost for online devices](former-region-counts-returned-device.md).
 
-**Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../../docs/development.md#random-payments).
+**Tests.** `ResultParticipantsTest.creditsADeviceThatStaysCurtailedAfterItWasMovedOffline`, two tests of `ReadingForwardingTest`, and the [random payments](../../docs/internals/testing.md#black-box-test).
 The simulation's check that the owner has each reading now takes the owner at the marked time.
 
 ## The fix paid an interval twice, and let a correction miss its reading

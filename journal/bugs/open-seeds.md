@@ -2,11 +2,28 @@
 
 A seed replays only at its commit.
 
-## Open
+## Open at 923000f0
 
-In 5470131 at bc4d1aba, a connector sends a charger its earlier lease 1.8 s after an amend to an earlier end was acknowledged, and the release 0.9 s later. The checker reports P5.
-The process had been paused, and wrote the lease within the 8 s that [the link allows](../../docs/connectors.md#the-link). The checker of P4 grants a charger those 8 s, and that of P5 does not.
-Only an acknowledgement that waits 8 s for every amend would prevent it. Neither the product nor the checker has changed.
+Of 11,415 new seeds, 5 failed. None is traced, so each may be a fault of the product or of its model. The product's code is that of 3cc6815f.
+
+| Seed | First violation |
+|---|---|
+| 7128074 | `Model of P4: site=north shows the cancelled event_id=event-3 with hard_end=2027-01-15T08:02:21.662Z` |
+| 7147780 | `Model of P7: Key[deviceId=south-device-8, startMillis=1800000120000] was curtailed throughout for Version[chain=Chain[eventId=event-2, site=south], number=1], but has share_sum=null` |
+| 7157989 | `No convergence: the operator has not finished: request-98` |
+| 7192835 | `No convergence: the operator has not finished: enrollment of north-device-8` |
+| 7202865 | `Model of P3: event_id=event-0 must not have end=2027-01-15T08:03:44.136Z` |
+
+## Seeds from 7000000
+
+Each of the first three failed at 44df8a5a, and was traced there.
+
+| Seed | Cause | Change | Directed test |
+|---|---|---|---|
+| 7000403 | `device show` called a device confirmed and curtailed after its lease had ended. The rule inferred the receipt of renewals from the last contact, and assumed leases of 10 minutes. This lease was shorter, for the ramp limit. | The rule uses the confirmed index and the device's own lease. The seed passes at its commit with that alone. | `DeviceStatusReaderTest.withdrawsTheConfirmationOfADeviceThatIsHeardButReceivesNoRenewal` |
+| 7002406 | The model was wrong. North had no quorum from 75 to 185 s, so it logged no release for the gap at 118 s. The model took the device for commanded throughout the next interval, although its command had expired at the gap. | A command ends at a gap that the region had in force. The check of curtailed intervals is unchanged, and a second reader accepted the change. The seed passes at its commit with that alone. | `EventModelTest` |
+| 7000832 | North archived a cancel at its own API, and was lost before the center had merged it. The rebuild counted two later amends as accepted, and merged the cancel only afterwards. No device was affected. | The rebuild's entry carries the restored cell's unmerged cancels. Lowering the accepted revision at the later merge would race with the amend's answer. The added call changes the seed's course, so only the test proves the fix. | `EventReconciliationTest.refusesAnAmendAfterARegionalCancelThatOnlyTheArchiveHad` |
+| 7004287 | The sweep's own heap limit of 600 MB. It passes with the launcher's 1 GB. | None | None |
 
 ## Seed 5460338 at 3b7c496a
 
@@ -34,6 +51,7 @@ The restore from the archive had already removed the cause: the release is archi
 
 | Seed | Commit | Cause |
 |---|---|---|
+| 5470131; 6002035 | bc4d1aba; 7b59fe19 | A paused connector wrote a charger's earlier lease after an amend, within the 8 s that the link allowed. It now [allows 0.5 s](../connector-link.md#a-paused-or-cut-off-process) |
 | 79 | f0583ef9 | A cell that was rebuilt without its archive reused a result version that the center had not collected (P8). Deleting the merge had removed the jump of version numbers, which an empty cell still needs |
 | 5320076 and others | e3e8a085 | The simulated log reported no members, so each node took itself for a sole voter, and one wrong wall clock set region time |
 | 5310236, 5320258; 4010109, 4010064 | e3e8a085; be37712c | One region had finished the event before its scheduled end, so the cancel skipped it, and the center showed that region's scheduled hard end. The center now logs the region time of a finish. All four pass at their commits with that change alone. We first attributed the last two to a refused amend, but reporting that amend's hard end in the region did not make them pass |
@@ -45,7 +63,3 @@ The restore from the archive had already removed the cause: the release is archi
 | 3040032 | e04c1c53 | A displacement carried a `not_before` that had just elapsed. The device interrupted its curtailment for 417 ms, until the lower bound of its clock reached that time |
 
 The sweep at e04c1c53 ran 1,007 seeds, in six ranges that start at 3000000, 3010000 and so on. Only the two above failed.
-
-## Seed 6002035 at 7b59fe19
-
-Open and untraced. As in 5470131, a connector sends a charger a lease beyond its hard end, and the checker reports P5. The other 1,199 seeds of that sweep passed.

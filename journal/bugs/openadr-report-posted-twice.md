@@ -6,7 +6,7 @@
 
 **Fix.** After no answer, 502 or 504, the client goes on looking for the report, but posts it again only after 5 minutes.
 
-**Cost.** A lost report is 5 minutes later. OpenADR has no idempotency key, so no fix is complete: a server that takes longer, or a failover while it is storing, can
-still give two reports. They have the same `reportName` and content.
+**Cost.** A lost report is 5 minutes later. OpenADR has no idempotency key, so no fix is complete: a server that takes longer can still give two reports.
+A sender logs a deadline before it posts, so a later leader waits too. They have the same `reportName` and content.
 
-**Test.** `PollingTest.repeatsATimedOutReportOnlyAfterADelay`. `repeatsNoTimedOutReportAtOnceAfterAFailover` is expected to fail.
+**Test.** `PollingTest.repeatsATimedOutReportOnlyAfterADelay`. `repeatsNoTimedOutReportAtOnceAfterAFailover` covers the failover.

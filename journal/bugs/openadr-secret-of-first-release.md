@@ -1,4 +1,4 @@
-# An OpenADR secret of 0.1.0 is a `dispatcher` (not fixable)
+# An OpenADR secret of 0.1.0 is a `dispatcher` until the secrets are rotated
 
 **Found by** a review of the [roles](../least-privilege.md). The manual of 0.1.0 made the grid operator's secret with `token create iso --role dispatcher`, so it opens the operator API.
 
@@ -14,4 +14,5 @@ The token endpoint of 0.1.0 recorded nothing. Two clusters, one with a person `i
 A wrong guess takes the cancel away from a dispatcher in an emergency. What can be recognized is confined: each access token has an OpenADR role.
 The remedy is to issue a secret with `--role openadr` and revoke the old one.
 
-**Test.** None can show it, since no input tells the two tokens apart.
+**Resolution.** The upgrade that [splits the secrets](../site-secrets.md) ends every earlier token, so none has to be recognized. `ReleasedAccessTest` first required a 403 with no step by the operator,
+which no input allows. It now requires a 401 after `secret rotate-all` and `secret retire-token`.

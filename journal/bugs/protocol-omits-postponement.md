@@ -1,6 +1,6 @@
 # The device protocol did not say that a postponement stops a running curtailment
 
-**Found by** an independent test of dispatch, whose devices were written from `docs/device-protocol.md`. They stayed curtailed through a postponement.
+**Found by** an independent test of dispatch, whose devices were written from `docs/reference/device-protocol.md`. They stayed curtailed through a postponement.
 
 **Cause.** The page said only when a curtailment starts and ends. The agent and `examples/mqtt_device.py` already stopped.
 

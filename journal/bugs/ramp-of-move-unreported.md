@@ -1,6 +1,6 @@
 # No event reports the ramp in the interval of a move or a removal
 
-**Found by** the [random payments](../../docs/development.md#random-payments) at 091f13dc. Two of 11 runs failed, with seeds 7006 and 7008: 3 of their 1,390 curtailed intervals counted for no event.
+**Found by** the [random payments](../../docs/internals/testing.md#black-box-test) at 091f13dc. Two of 11 runs failed, with seeds 7006 and 7008: 3 of their 1,390 curtailed intervals counted for no event.
 Seed 3102 had once failed with that symptom, and its record is lost. It passed this time, since a seed does not fix the timing, so we cannot show that it had the same cause.
 
 **Cause.** All three devices left their region, by a removal or a move, in the first interval after their event's window. The source's [claim](interval-of-move-unpaid.md) covers only the window, so it ceded the interval.

@@ -8,6 +8,6 @@
 
 **Fix.** It notes them after the merge too, for each cell that was rebuilt since the backup or lost with the center.
 
-**Cost.** An amend that the lost cell would have refused counts as accepted, as [documented](../../docs/guarantees.md#after-a-lost-site).
+**Cost.** An amend that the lost cell would have refused counts as accepted, as [documented](../../docs/reference/guarantees.md#after-a-lost-site).
 
 **Test.** `RecoveryRecordsTest.keepsAnAmendThatOnlyALostCellHadApplied`.

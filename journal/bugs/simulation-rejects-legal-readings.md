@@ -7,8 +7,8 @@
 **How it showed.** Seed 58 of 228816f3: "The owner lacks its acknowledged reading". It still failed with [the fix for rebuilding cells](rebuilding-cell-stores-moved-readings.md), and passed on later commits only because its history had changed.
 
 **Cause.** A device moved from north to south at 87 s, and its syncs carried the reading of that interval. South forwarded it. North was lost at 147 s, and restored by 165 s from a backup of 103 s,
-which [loses that reading](../../docs/guarantees.md#after-a-lost-site). South acknowledged it in a sync reply at 236 s. The model assumed that an acknowledgement follows its commit within 40 s, the longest delay of a link.
-But [any later reply](../../docs/device-protocol.md#keepalives) may report the commit, and a moved device's gateway outlives the lost cell.
+which [loses that reading](../../docs/reference/guarantees.md#after-a-lost-site). South acknowledged it in a sync reply at 236 s. The model assumed that an acknowledgement follows its commit within 40 s, the longest delay of a link.
+But [any later reply](../../docs/reference/device-protocol.md#keepalives) may report the commit, and a moved device's gateway outlives the lost cell.
 
 **Fix.** At a loss, the simulation reads the lost cell's stores. A reading that they held may be lost, if its device has moved and carries readings in syncs. With only this change, the seed passes at 228816f3.
 We rejected a longer delay for all readings, since it would also excuse those that the lost cell never had.

@@ -20,6 +20,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
         <include>scenarios/**</include>
       </includes>
       <fileMode>0644</fileMode>

@@ -1,4 +1,4 @@
-# Alert rules for the scrape job "gridshed". Each runbook is a heading of docs/runbooks.md.
+# Alert rules for the scrape job "gridshed". Each runbook is a heading of docs/tasks/runbooks.md.
 groups:
   - name: gridshed
     rules:

@@ -257,7 +257,8 @@ final class CoapTransport implements Transport, DeviceEndpoint.SessionLookup {
         response.session().markEstablished();
         switch (response.reply()) {
             case SyncReply.Current current -> {
-                boolean isRecovery = links.isResuming();
+                // After a mere failover, syncs keep carrying the readings: uploads would add to a cell's worst load.
+                boolean isRecovery = links.isResuming() && retries.isInBurst();
                 boolean isRepetition = link.failedAttemptCount > 0;
                 completeExchange(link, sentMillis, nowMillis);
                 if (isRecovery) {

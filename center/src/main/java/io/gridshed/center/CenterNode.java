@@ -81,7 +81,7 @@ public final class CenterNode {
         var links = new RegionLinks(context, settings.quoteTimeout());
         links.forEachLink(link -> {
             // Only the leader delivers, and it may be unable to call even its relays.
-            log.addLeaderDuty(
+            log.addLeaderHealthCheck(
                     "route-" + link.getRegion(), () -> link.getLastContact().isPresent() && !link.isCutOff());
         });
         var clock = new CenterClock(context.timeSource(), links::listContacts);

@@ -275,6 +275,19 @@ class ReconciliationTest {
     }
 
     @Test
+    void roundsTheDefaultRestoreWindowToWholeSeconds() {
+        Instant start = Instant.now().plusSeconds(600);
+
+        var _ = services.events()
+                .createEvent(
+                        createCaller("create"),
+                        new EventRequest(
+                                "E1", null, Scope.ALL, 1.0, start, start.plusSeconds(25), null, null, null, 100, null));
+
+        assertThat(north.events.get("E1").getRestoreWindowMillis()).isEqualTo(2000);
+    }
+
+    @Test
     void sharesTheRampLimitAndTakesTheLongestWindowsThatARegionNeeds() {
         north.returnForecast =
                 ReturnForecast.newBuilder().setRampWindowMillis(900_000).build();

@@ -45,6 +45,8 @@ import io.gridshed.cli.token.TokenCommand;
 import io.gridshed.client.format.InvalidInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
@@ -206,7 +208,16 @@ public final class Main {
             case IOException _, UncheckedIOException _ -> ExitStatus.FAILURE;
             default -> throw failure;
         };
-        command.getErr().println("gridshed: " + failure.getMessage());
+        command.getErr().println("gridshed: " + describeFailure(failure));
         return exitStatus;
+    }
+
+    /** The messages of these two exceptions have only the path. */
+    private static String describeFailure(Exception failure) {
+        return switch (failure) {
+            case NoSuchFileException missing -> missing.getFile() + ": no such file";
+            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
+            default -> String.valueOf(failure.getMessage());
+        };
     }
 }

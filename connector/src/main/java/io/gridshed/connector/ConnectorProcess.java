@@ -10,6 +10,7 @@ import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
+import io.gridshed.connector.api.AdapterSettings;
 import io.gridshed.connector.link.ConnectorLink;
 import io.gridshed.connector.link.GrpcLinkTransport;
 import io.gridshed.gateway.mqtt.MqttTransport;
@@ -47,6 +48,15 @@ public final class ConnectorProcess implements Closeable {
                 .toList();
     }
 
+    /** Throws an {@link InvalidInputException} if a process of {@code connector} would refuse its settings. */
+    public static void checkSettings(ConnectorConfig connector) {
+        switch (connector.kind()) {
+            case ConnectorConfig.EXTERNAL_KIND -> {}
+            case ConnectorConfig.MQTT_KIND -> AdapterSettings.checkNoSettings(connector.name(), connector.settings());
+            default -> getProvider(connector).checkSettings(connector.name(), connector.settings());
+        }
+    }
+
     /** Starts the process that {@code cluster.yaml} lists as {@code processId}, without waiting for its cell. */
     public static ConnectorProcess startProcess(ClusterDirectory directory, String processId) throws IOException {
         var process = new ConnectorProcess();
@@ -70,6 +80,7 @@ public final class ConnectorProcess implements Closeable {
 
     private void startParts(ClusterConfig config, ClusterSecrets secrets, String processId) throws IOException {
         ConnectorConfig connector = ConnectorConfig.getByProcess(config.connectors(), processId);
+        checkSettings(connector);
         ConnectorProcessConfig process = connector.findProcess(processId).orElseThrow();
         var files = new AdapterContext.CredentialFiles(
                 secrets.getAuthorityCertificateFile(),
@@ -79,7 +90,17 @@ public final class ConnectorProcess implements Closeable {
         closer.register(metrics::close);
         var transport = new GrpcLinkTransport(files);
         closer.register(transport::close);
-        var link = new ConnectorLink(config, process.region(), transport, SystemTimeSource.INSTANCE, metrics);
+        var monitor = new ConnectorMonitor(files.authorityFile());
+        List<ConnectorProcessConfig> otherProcesses = connector.listProcesses(process.region()).stream()
+                .filter(other -> !other.equals(process))
+                .toList();
+        var link = new ConnectorLink(
+                config,
+                process.region(),
+                transport,
+                () -> monitor.isAnyReady(otherProcesses),
+                SystemTimeSource.INSTANCE,
+                metrics);
         Gauge.builder("gridshed.connector.attached.devices", link::getAttachedDeviceCount)
                 .register(metrics);
         Gauge.builder("gridshed.connector.serving.nodes", link::getServingNodeCount)
@@ -107,10 +128,6 @@ public final class ConnectorProcess implements Closeable {
     private Adapter startMqttPort(
             ClusterConfig config, ConnectorConfig connector, AdapterContext context, ConnectorLink link)
             throws IOException {
-        if (!connector.settings().isEmpty()) {
-            throw new InvalidInputException(
-                    "connector " + connector.name() + ": kind=mqtt has no settings; it uses settings.gateway");
-        }
         var counters = new GatewayCounters();
         MqttTransport transport = MqttTransport.startTransport(
                 link.createMqttBackend(connector.createNodeListSelector(context.region())),

@@ -1,4 +1,4 @@
-/** @file Recomputes the hashes of a device's proof, in the encodings that docs/results.md specifies. */
+/** @file Recomputes the hashes of a device's proof, in the encodings that docs/reference/results.md specifies. */
 
 import { flattenRow } from "./result-rows.js";
 

@@ -257,6 +257,7 @@ function assessFinishedEvent(status) {
     tone: "neutral",
     headline,
     isFinished: true,
-    detail: `${openCount > 0 ? `${formatCount(openCount, "device")} yet to confirm` : "Every device has confirmed"} the release.`,
+    detail:
+      openCount > 0 ? `${formatCount(openCount, "device")} yet to confirm the release.` : "No release is outstanding.",
   };
 }

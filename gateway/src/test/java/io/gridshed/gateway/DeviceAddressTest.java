@@ -101,6 +101,24 @@ class DeviceAddressTest {
     }
 
     @Test
+    void releasesADeviceWhoseEveryRequestIsOvertakenByCopies() {
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(3000);
+        assertThat(device.agent.isCurtailing()).isTrue();
+        cell.devicePorts.put(0, OTHER_PORT);
+        cell.unreachableDeviceCount = 1;
+        cell.requests.clear();
+        device.agent.notifyLinkUp(cell.clock.getElapsedMillis());
+        runWithOvertakingCopies(120_000);
+        assertThat(device.agent.isCurtailing()).isTrue();
+
+        cell.log.cancelEvent();
+        runWithOvertakingCopies(60_000);
+
+        assertThat(device.agent.isCurtailing()).isFalse();
+    }
+
+    @Test
     void answersProbeAfterItsDelayAndIgnoresItsAddress() {
         device.hasProbeSocket = true;
         deliverRequest(interceptRequest(MessageKind.PROBE), OTHER_PORT);
@@ -112,6 +130,19 @@ class DeviceAddressTest {
         assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isZero();
         cell.runFor(1000);
         assertThat(cell.sumCounter(GatewayCounter.PUSHES_PROBE)).isOne();
+    }
+
+    /** Each request arrives from two other addresses before it arrives from the device's. */
+    private void runWithOvertakingCopies(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 50) {
+            for (Request request : cell.requests) {
+                deliverRequest(request, OTHER_PORT + 1);
+                deliverRequest(request, OTHER_PORT + 2);
+                deliverRequest(request, OTHER_PORT);
+            }
+            cell.requests.clear();
+            cell.runFor(50);
+        }
     }
 
     private Request interceptUpload() {

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads to nodes that have missed a change of the registry. All durations are simulated time. */
 class LaggingNodeUploadTest {
@@ -75,9 +74,6 @@ class LaggingNodeUploadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A status is observed without a read barrier, so a lagging node takes one under a revoked key",
-            withExceptions = AssertionError.class)
     void observesNoStatusUnderAKeyWhoseRevocationItHasMissed() {
         setCutOff(true);
         cell.log.revokeKey(0);
@@ -86,6 +82,28 @@ class LaggingNodeUploadTest {
         cell.runFor(30_000);
 
         assertThat(cell.nodes).allMatch(node -> node.observations.getLastHeardMillis(0) <= revocationMillis);
+        setCutOff(false);
+        cell.runFor(5000);
+        assertThat(cell.nodes).allMatch(node -> node.observations.getLastHeardMillis(0) <= revocationMillis);
+    }
+
+    @Test
+    void observesAStatusFromWithoutAMajorityAtItsOwnTime() {
+        setCutOff(true);
+        long cutOffMillis = cell.clock.getEpochMillis();
+        cell.runFor(60_000);
+        cell.unreachableDeviceCount = 1;
+        cell.runFor(5000);
+        long silentMillis = cell.clock.getEpochMillis() - 4000;
+
+        setCutOff(false);
+        cell.runFor(3000);
+
+        assertThat(cell.nodes.stream()
+                        .mapToLong(node -> node.observations.getLastHeardMillis(0))
+                        .max()
+                        .orElseThrow())
+                .isBetween(cutOffMillis + 30_000, silentMillis);
     }
 
     private List<Long> listStoredStarts() {

@@ -75,6 +75,23 @@ class PushTest {
     }
 
     @Test
+    void standbyDoesNotWaitForARestartedPrimaryUntilItsSessionsAreBack() {
+        var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of());
+        cell.restartNode(0);
+        cell.runFor(5000);
+
+        cell.log.curtailAllDevices("E1");
+        cell.runFor(GatewaySettings.DEFAULTS.standbyPushDelayMs() - 50);
+        assertThat(cell.countCurtailingDevices()).isEqualTo(DEVICE_COUNT);
+
+        cell.runFor(60_000);
+        long standbyCount = cell.sumCounter(GatewayCounter.PUSHES_STANDBY);
+        cell.log.cancelEvent();
+        cell.runFor(3000);
+        assertThat(cell.sumCounter(GatewayCounter.PUSHES_STANDBY)).isEqualTo(standbyCount);
+    }
+
+    @Test
     void limitsRetransmissionsWhileCongestionDelaysAllConfirmations() {
         var cell = SimulatedCell.connectDevices(DEVICE_COUNT, Map.of("max_pushes_per_s", 400));
         cell.addedDelayMillis = 1500;

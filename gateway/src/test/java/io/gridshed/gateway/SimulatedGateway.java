@@ -1,6 +1,7 @@
 package io.gridshed.gateway;
 
 import io.gridshed.agent.AgentSettings;
+import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.gateway.shard.BarrierWait;
 import io.gridshed.gateway.shard.GatewayCore;
 import io.gridshed.protocol.credential.DeviceCredentials;
@@ -26,6 +27,10 @@ public final class SimulatedGateway {
 
     public boolean isDeviceOptedOut() {
         return cell.log.getCommittedState().isOptedOutLocally(0);
+    }
+
+    public boolean isDeviceObserved() {
+        return cell.nodes.getFirst().observations.getLastHeardMillis(0) != DeviceObservations.NONE;
     }
 
     /** Completes the node's first read barrier. */

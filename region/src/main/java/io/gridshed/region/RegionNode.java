@@ -62,7 +62,7 @@ public final class RegionNode {
         var observations = new RegionObservations(state, digests.getObservations(), queries);
         RegionControl control = RegionControl.startControl(context, state, observations);
         closer.register(control::close);
-        control.getLog().addLeaderDuty("observations", queries::hasSynchronizedMajority);
+        control.getLog().addLeaderHealthCheck("observations", queries::hasSynchronizedMajority);
         DigestStreams digestStreams = DigestStreams.startStreams(context, digests, control.getLog()::readBarrier);
         closer.register(digestStreams::close);
         List<BindableService> services =
@@ -88,7 +88,7 @@ public final class RegionNode {
             closer.register(readings::close);
             // Only this log's leader computes the results that the center requests.
             readings.getLog()
-                    .addLeaderDuty(
+                    .addLeaderHealthCheck(
                             "center",
                             () -> context.config().getVoters(ClusterConfig.CENTER).stream()
                                     .anyMatch(voter -> context.channels().isConnected(voter.id())));

@@ -51,11 +51,11 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /**
      * Declares something that the leader must be able to do besides replication. A leader whose log has stalled, or whose
-     * duties fail, hands over to a voter that is less impaired. A log that cannot compare its voters ignores the call.
+     * health checks fail, transfers leadership to a voter that is less impaired. A log that cannot compare its voters ignores the call.
      *
-     * @param canPerform whether this node could perform the duty now, as leader or not. It must not block.
+     * @param isHealthy whether this node passes the check now, as leader or not. It must not block.
      */
-    default void addLeaderDuty(String name, BooleanSupplier canPerform) {}
+    default void addLeaderHealthCheck(String name, BooleanSupplier isHealthy) {}
 
     /** Replaces the group's members, one voter at a time. New members must already be running, started on an empty directory. */
     CompletableFuture<Void> changeMembers(List<LogPeer> members);

@@ -18,6 +18,7 @@ import io.gridshed.server.task.TimedWaiter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -32,7 +33,8 @@ public final class CenterReplica {
     private final LargeRequestGate largeRequests = new LargeRequestGate();
     private volatile List<String> regions;
     private volatile boolean isLeader;
-    private volatile Function<Decision, CompletableFuture<?>> decisionProtector = CompletableFuture::completedFuture;
+    private volatile BiFunction<Decision, Predicate<String>, CompletableFuture<?>> decisionProtector =
+            (decision, _) -> CompletableFuture.completedFuture(decision);
 
     private CenterReplica(
             CenterStateMachine stateMachine, ReplicatedLog log, TimeSource timeSource, List<String> regions) {
@@ -112,10 +114,15 @@ public final class CenterReplica {
 
     /** Starts making {@code decision} survive the loss of the center, and returns a future that completes within a second, also if nothing can. */
     public CompletableFuture<?> protectDecision(Decision decision) {
-        return decisionProtector.apply(decision);
+        return protectDecision(decision, _ -> true);
     }
 
-    public void setDecisionProtector(Function<Decision, CompletableFuture<?>> protector) {
+    /** @param regionFilter selects the regions that may get a copy */
+    public CompletableFuture<?> protectDecision(Decision decision, Predicate<String> regionFilter) {
+        return decisionProtector.apply(decision, regionFilter);
+    }
+
+    public void setDecisionProtector(BiFunction<Decision, Predicate<String>, CompletableFuture<?>> protector) {
         decisionProtector = protector;
     }
 

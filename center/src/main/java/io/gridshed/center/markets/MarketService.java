@@ -30,6 +30,7 @@ import io.gridshed.client.operator.OperationResponse;
 import io.gridshed.client.operator.Outcome;
 import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.HomeHistory;
 import io.gridshed.core.center.ResourceTable;
 import io.gridshed.core.center.proto.EventRecord;
 import io.gridshed.core.device.DeviceField;
@@ -211,18 +212,22 @@ public final class MarketService {
                 .setEventId(event.getEventId())
                 .setMethod(new SettlementMethod(requireNonNull(resource.source()), requireNonNull(resource.method()))
                         .toString());
-        if (resource.source() == MeterSource.PREMISES) {
-            request.setFloorsExports(requireNonNull(resource.market()).floorsExports());
-            homeIds.forEach(homeId -> directory.findHomeDevices(List.of(homeId)).stream()
-                    .boxed()
-                    .min(Comparator.comparing(
-                            index -> directory.getFinalRegion(index).isEmpty()))
-                    .map(directory::getDeviceId)
-                    .ifPresent(request::addDeviceIds));
-        } else {
-            directory.findHomeDevices(homeIds).stream()
-                    .mapToObj(directory::getDeviceId)
-                    .forEachOrdered(request::addDeviceIds);
+        HomeHistory history = replica.readState(CenterState::getHomeHistory);
+        long startMillis = event.getStartMillis();
+        for (String homeId : homeIds) {
+            List<Integer> devices = history.listDevices(homeId, startMillis);
+            if (resource.source() == MeterSource.PREMISES) {
+                request.setFloorsExports(requireNonNull(resource.market()).floorsExports());
+                devices.stream()
+                        .min(Comparator.comparing(index -> directory
+                                .getOwnershipPeriods(index)
+                                .findOwner(startMillis)
+                                .isEmpty()))
+                        .ifPresent(index -> request.addDeviceIds(directory.getDeviceId(index))
+                                .addHomeIds(homeId));
+            } else {
+                devices.forEach(index -> request.addDeviceIds(directory.getDeviceId(index)));
+            }
         }
         Map<String, SummedLoad> loads = Maps.toMap(
                 new TreeSet<>(event.getSharesMap().keySet()),

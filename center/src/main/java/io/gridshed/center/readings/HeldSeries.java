@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** The values that a file has for one series, until they are encoded. Consecutive values of one kind form a run. */
 final class HeldSeries {
@@ -28,6 +29,10 @@ final class HeldSeries {
         int quality;
         int firstIndex;
         int count;
+
+        long getEndSeconds() {
+            return startSeconds + (long) count * seconds;
+        }
     }
 
     HeldSeries(int seriesCode) {
@@ -39,7 +44,7 @@ final class HeldSeries {
         milliwattHours.add(value);
         Run last = runs.isEmpty() ? null : runs.getLast();
         if (last != null
-                && last.startSeconds + (long) last.count * seconds == startSeconds
+                && last.getEndSeconds() == startSeconds
                 && last.seconds == seconds
                 && last.quality == quality
                 && last.revision == revision) {
@@ -56,6 +61,41 @@ final class HeldSeries {
         run.count = 1;
         runs.add(run);
         return Long.BYTES + RUN_BYTES;
+    }
+
+    /** Removes and returns the newest values if they cover only a part of their interval of the grid. */
+    Optional<HeldSeries> removeOpenSum(int gridSeconds) {
+        if (runs.isEmpty() || runs.getLast().seconds >= gridSeconds) {
+            return Optional.empty();
+        }
+        long intervalStart = (runs.getLast().getEndSeconds() - 1) / gridSeconds * gridSeconds;
+        List<Run> openRuns = runs.reversed().stream()
+                .takeWhile(run -> run.seconds < gridSeconds
+                        && run.getEndSeconds() > intervalStart
+                        && run.getEndSeconds() <= intervalStart + gridSeconds)
+                .toList()
+                .reversed();
+        if (openRuns.stream()
+                        .mapToLong(run -> run.getEndSeconds() - Math.max(intervalStart, run.startSeconds))
+                        .sum()
+                >= gridSeconds) {
+            return Optional.empty();
+        }
+        var rest = new HeldSeries(seriesCode);
+        for (Run run : openRuns) {
+            int keptCount = (int) (Math.max(0, intervalStart - run.startSeconds) / run.seconds);
+            for (int index = keptCount; index < run.count; index++) {
+                var _ = rest.addValue(
+                        run.lineNumber,
+                        run.startSeconds + (long) index * run.seconds,
+                        run.seconds,
+                        milliwattHours.getLong(run.firstIndex + index),
+                        run.quality,
+                        run.revision);
+            }
+            run.count = keptCount;
+        }
+        return Optional.of(rest);
     }
 
     /** Passes the readings in the order of their runs' starts. Values shorter than the grid are summed, and missing unless they cover it. */

@@ -1,30 +1,57 @@
 package io.gridshed.center.readings;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.gridshed.core.center.DeviceDirectory;
+import io.gridshed.core.center.HomeHistory;
 import io.gridshed.core.device.OwnershipPeriods;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.roaringbitmap.RoaringBitmap;
+import java.util.TreeMap;
 
 /** Decides which regions store the premises readings of a home. */
-record HomeRegions(DeviceDirectory directory, List<String> allRegions) {
+record HomeRegions(DeviceDirectory directory, HomeHistory history, List<String> allRegions) {
     /**
-     * Returns every region that has or had a device of the home, and so can compute a result for it, starting with a present one. A home
-     * without devices may be enrolled anywhere, and then needs its history.
+     * @param regions every region that has or had a device of the home, and so can compute a result for it, starting with a present one.
+     *     A home without devices may be enrolled anywhere, and then needs its history.
+     * @param ownedTimes by region, when it owned a device that was in the home
      */
-    List<String> listRegions(String homeId) {
-        RoaringBitmap devices = directory.findHomeDevices(List.of(homeId));
+    record Owners(List<String> regions, Map<String, RangeSet<Long>> ownedTimes) {
+        /** Returns whether several regions own a device of the home at some time from {@code startMillis} to {@code endMillis}, exclusive. */
+        boolean isShared(long startMillis, long endMillis) {
+            return ownedTimes.size() > 1
+                    && ownedTimes.values().stream()
+                                    .filter(times -> times.intersects(Range.closedOpen(startMillis, endMillis)))
+                                    .count()
+                            > 1;
+        }
+    }
+
+    Owners findOwners(String homeId) {
         Set<String> regions = new LinkedHashSet<>();
-        for (int index : devices) {
-            regions.add(directory.getRegion(index));
-            OwnershipPeriods periods = directory.getOwnershipPeriods(index);
-            for (long timeMillis = 0;
-                    timeMillis < Long.MAX_VALUE;
-                    timeMillis = periods.getNextChangeMillis(timeMillis)) {
-                periods.findOwner(timeMillis).ifPresent(regions::add);
+        Map<String, RangeSet<Long>> ownedTimes = new TreeMap<>();
+        boolean hasDevice = false;
+        for (var membership : history.findMemberships(homeId).entrySet()) {
+            if (membership.getValue().contains(Long.MAX_VALUE)) {
+                hasDevice = true;
+                regions.add(directory.getRegion(membership.getKey()));
+            }
+            OwnershipPeriods periods = directory.getOwnershipPeriods(membership.getKey());
+            for (long startMillis = 0;
+                    startMillis < Long.MAX_VALUE;
+                    startMillis = periods.getNextChangeMillis(startMillis)) {
+                Range<Long> period = Range.closedOpen(startMillis, periods.getNextChangeMillis(startMillis));
+                periods.findOwner(startMillis)
+                        .ifPresent(owner -> ownedTimes
+                                .computeIfAbsent(owner, _ -> TreeRangeSet.create())
+                                .addAll(membership.getValue().subRangeSet(period)));
             }
         }
-        return regions.isEmpty() ? allRegions : List.copyOf(regions);
+        regions.addAll(ownedTimes.keySet());
+        regions.addAll(hasDevice ? List.of() : allRegions);
+        return new Owners(List.copyOf(regions), ownedTimes);
     }
 }

@@ -71,8 +71,12 @@ record HomeSeriesRoute(NodeContext context, Supplier<CenterState> currentState) 
         }
         List<String> regions = request.findQueryParameter("region")
                 .map(region -> List.of(context.config().getRegion(region).name()))
-                .orElseGet(() ->
-                        new HomeRegions(state.getDirectory(), context.config().getRegionNames()).listRegions(homeId));
+                .orElseGet(() -> new HomeRegions(
+                                state.getDirectory(),
+                                state.getHomeHistory(),
+                                context.config().getRegionNames())
+                        .findOwners(homeId)
+                        .regions());
         var query = HomeSeriesRequest.newBuilder()
                 .setHomeId(homeId)
                 .setStartMillis(start.toEpochMilli())

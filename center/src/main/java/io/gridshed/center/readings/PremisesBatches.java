@@ -77,11 +77,14 @@ final class PremisesBatches implements Closeable {
             for (List<SeriesChunk> chunks : meter.getChunksCount() == 0
                     ? List.of(meter.getChunksList())
                     : Lists.partition(meter.getChunksList(), CHUNKS_PER_STEP)) {
-                MeterReadings part = meter.toBuilder()
-                        .clearChunks()
-                        .addAllChunks(chunks)
-                        .setIsCopy(!region.equals(regions.getFirst()))
-                        .build();
+                boolean isCopy = !region.equals(regions.getFirst());
+                MeterReadings part = chunks.size() == meter.getChunksCount() && !isCopy
+                        ? meter
+                        : meter.toBuilder()
+                                .clearChunks()
+                                .addAllChunks(chunks)
+                                .setIsCopy(isCopy)
+                                .build();
                 file.meters.merge(
                         meter.getMeterId(),
                         part,

@@ -1,6 +1,6 @@
 package io.gridshed.center.readings;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.collect.Iterables;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.Outcome;
@@ -10,59 +10,60 @@ import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.premises.ValueStatus;
-import io.gridshed.core.premises.proto.MeterPeriod;
-import io.gridshed.core.premises.proto.MeterReadings;
-import io.gridshed.core.premises.proto.MeterRecord;
-import io.gridshed.core.premises.proto.SeriesChunk;
 import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.server.node.Futures;
 import io.gridshed.server.readings.proto.PremisesBatchReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Groups the values of one file by meter, checks them against the grid and the registry, and adds them to the batches of regions. A second thread encodes each group while the next is read. */
+/** Groups the values of one file by meter, checks them against the grid, and adds them to the batches of regions. Other threads encode each group while the next is read. */
 final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     /** A file that is sorted by time has one short run per meter whenever this much is held. */
     private static final long MAX_HELD_BYTES = 16 << 20;
 
     private static final int METER_OVERHEAD_BYTES = 300;
     private static final double MAX_WATT_HOURS = 1e8;
-    /** A chunk ends between readings, at this many values. Each takes at most 19 bytes. */
-    private static final int MAX_CHUNK_VALUE_COUNT = 64;
+    /** Of a file that is sorted by time and has intervals shorter than the grid. */
+    private static final int MAX_OPEN_SUM_COUNT = 250_000;
+
+    private static final int KEYS_PER_TASK = 500;
+
+    /** The one thread that writes the batches keeps about this many busy. */
+    private static final int MAX_ENCODER_COUNT = 4;
 
     private final String fileName;
     private final ReadingGrid grid;
     private final MeterRegistry registry;
     private final HomeRegions homeRegions;
     private final PremisesBatches batches;
-    private final ReadingChunk.Builder chunk;
-    private final ExecutorService encodingThread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("premises-encoder").factory());
-    private final List<String> problems = new CopyOnWriteArrayList<>();
-    private final long[] countByQuality = new long[ValueStatus.ACTUAL + 1];
-    private final long[] wattHoursByChannel = new long[Channel.COUNT];
+    private final ExecutorService writingThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("premises-writer").factory());
+    private final ExecutorService encodingThreads = Executors.newFixedThreadPool(
+            Math.min(Runtime.getRuntime().availableProcessors(), MAX_ENCODER_COUNT),
+            Thread.ofPlatform().name("premises-encoder-", 0).factory());
+    private final PremisesFileTotals fileTotals = new PremisesFileTotals();
     private Map<MeterKey, List<HeldSeries>> heldSeries = new LinkedHashMap<>();
-    private CompletableFuture<Void> encoding = CompletableFuture.completedFuture(null);
+    private CompletableFuture<PremisesFileTotals> encoding =
+            CompletableFuture.completedFuture(new PremisesFileTotals());
     private MeterKey selectedKey = new MeterKey("", "");
     private HeldSeries selectedSeries = new HeldSeries(0);
     private long selectedRevision;
     private long heldBytes;
+    private long lastLineNumber;
     private long skippedCount;
-    private long unownedCount;
+
     private long rejectedCount;
 
     PremisesFileEncoder(
@@ -76,14 +77,14 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
         this.registry = registry;
         this.homeRegions = homeRegions;
         this.batches = batches;
-        chunk = new ReadingChunk.Builder(grid.getIntervalSeconds());
     }
 
     @Override
     public void selectSeries(MeterKey meter, int seriesCode, long revision) {
         if (heldBytes > (meter.equals(selectedKey) ? 2 : 1) * MAX_HELD_BYTES) {
             Map<MeterKey, List<HeldSeries>> group = takeHeldSeries();
-            encoding = CompletableFuture.runAsync(() -> encodeGroup(group), encodingThread);
+            retainOpenSums(group);
+            encoding = CompletableFuture.supplyAsync(() -> encodeGroup(group), writingThread);
         }
         selectedKey = meter;
         selectedRevision = revision;
@@ -101,6 +102,7 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
 
     @Override
     public void addValue(long lineNumber, long startSeconds, int seconds, double wattHours, int quality) {
+        lastLineNumber = lineNumber;
         int gridSeconds = grid.getIntervalSeconds();
         int maxSeconds = PremisesGrid.getMaxIntervalCount(grid) * gridSeconds;
         if (seconds < 1
@@ -144,15 +146,16 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
     @Override
     public void rejectValue(String problem) {
         rejectedCount++;
-        addProblem(() -> problem);
+        fileTotals.addProblem(() -> problem);
     }
 
     /** Call it after the last value. */
     void finishFile() {
-        encodeGroup(takeHeldSeries());
+        fileTotals.addTotals(encodeGroup(takeHeldSeries()));
         if (countReadings() == 0) {
             throw new InvalidInputException(fileName
-                    + ": the file has no reading of active electric energy, apart from missing and skipped ones");
+                    + ": the file has no reading of active electric energy, apart from missing and skipped ones. Values shorter than "
+                    + grid.getIntervalSeconds() + " s count only where they fill such an interval");
         }
     }
 
@@ -171,178 +174,88 @@ final class PremisesFileEncoder implements MeterValueSink, AutoCloseable {
                 totals.getRepeatedCount(),
                 totals.getConflictCount(),
                 /* impossibleCount= */ 0,
-                unownedCount,
+                fileTotals.unownedCount,
                 Stream.concat(
-                                problems.stream(),
+                                fileTotals.problems.stream(),
                                 totals.getProblemsList().stream().map((fileName + ", ")::concat))
                         .limit(ReadingFileReport.MAX_PROBLEM_COUNT)
                         .toList(),
                 delivery.getReadingCounts(),
-                countByQuality[ValueStatus.ESTIMATED],
-                countByQuality[ValueStatus.MISSING],
+                fileTotals.countByQuality[ValueStatus.ESTIMATED],
+                fileTotals.countByQuality[ValueStatus.MISSING],
                 skippedCount,
                 ignoredColumns,
                 new ReadingFileReport.PremisesTotals(
                         totals.getRevisedCount(),
                         rejectedCount + totals.getRejectedCount(),
-                        wattHoursByChannel[Channel.IMPORT.getSeriesCode(0)],
-                        wattHoursByChannel[Channel.EXPORT.getSeriesCode(0)],
-                        wattHoursByChannel[Channel.NET.getSeriesCode(0)]));
+                        fileTotals.wattHoursByChannel[Channel.IMPORT.getSeriesCode(0)],
+                        fileTotals.wattHoursByChannel[Channel.EXPORT.getSeriesCode(0)],
+                        fileTotals.wattHoursByChannel[Channel.NET.getSeriesCode(0)]));
     }
 
     @Override
     public void close() {
-        encodingThread.close();
+        writingThread.close();
+        encodingThreads.close();
     }
 
     private long countReadings() {
-        return countByQuality[ValueStatus.ACTUAL] + countByQuality[ValueStatus.ESTIMATED] + rejectedCount;
+        return fileTotals.countByQuality[ValueStatus.ACTUAL]
+                + fileTotals.countByQuality[ValueStatus.ESTIMATED]
+                + rejectedCount;
     }
 
     /** Waits for the previous group, and throws its failure. */
     private Map<MeterKey, List<HeldSeries>> takeHeldSeries() {
-        Futures.awaitResult(encoding);
+        fileTotals.addTotals(Futures.awaitResult(encoding));
         Map<MeterKey, List<HeldSeries>> group = heldSeries;
         heldSeries = new LinkedHashMap<>();
         heldBytes = 0;
         return group;
     }
 
-    private void encodeGroup(Map<MeterKey, List<HeldSeries>> group) {
-        for (var held : group.entrySet()) {
-            var encoder = new KeyEncoder(held.getKey());
-            held.getValue().forEach(encoder::encodeSeries);
-            for (MeterReadings.Builder meter : encoder.meters.values()) {
-                try {
-                    batches.addMeter(
-                            meter.build(),
-                            meter.getHomes().getPeriodsList().stream()
-                                    .flatMap(period -> homeRegions.listRegions(period.getHomeId()).stream())
-                                    .distinct()
-                                    .toList());
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }
+    /** Moves the values whose sum the following rows may complete to the next group. */
+    private void retainOpenSums(Map<MeterKey, List<HeldSeries>> group) {
+        group.forEach((meter, meterSeries) ->
+                meterSeries.forEach(series -> series.removeOpenSum(grid.getIntervalSeconds())
+                        .ifPresent(rest -> heldSeries
+                                .computeIfAbsent(meter, _ -> new ArrayList<>(2))
+                                .add(rest))));
+        if (heldSeries.size() > MAX_OPEN_SUM_COUNT) {
+            throw createError(
+                    lastLineNumber,
+                    "over %d meters have only a part of an interval of %d s so far; sort the file by meter"
+                            .formatted(MAX_OPEN_SUM_COUNT, grid.getIntervalSeconds()));
         }
     }
 
-    private void addProblem(Supplier<String> problem) {
-        if (problems.size() < ReadingFileReport.MAX_PROBLEM_COUNT) {
-            problems.add(problem.get());
+    private PremisesFileTotals encodeGroup(Map<MeterKey, List<HeldSeries>> group) {
+        Deque<CompletableFuture<MeterEncoder>> tasks = new ArrayDeque<>();
+        for (var part : Iterables.partition(group.entrySet(), KEYS_PER_TASK)) {
+            tasks.add(CompletableFuture.supplyAsync(
+                    () -> {
+                        var encoder = new MeterEncoder(fileName, grid, registry, homeRegions);
+                        part.forEach(held -> encoder.encodeKey(held.getKey(), held.getValue()));
+                        return encoder;
+                    },
+                    encodingThreads));
         }
+        var totals = new PremisesFileTotals();
+        while (!tasks.isEmpty()) {
+            MeterEncoder encoder = Futures.awaitResult(tasks.remove());
+            totals.addTotals(encoder.totals);
+            try {
+                for (MeterEncoder.RoutedMeter meter : encoder.routedMeters) {
+                    batches.addMeter(meter.readings(), meter.regions());
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return totals;
     }
 
     private InvalidInputException createError(long lineNumber, String message) {
         return new InvalidInputException("%s, line %d: %s".formatted(fileName, lineNumber, message));
-    }
-
-    /** Encodes the readings of one key. Each belongs to the only meter that the key has at its start. */
-    private final class KeyEncoder implements HeldSeries.ReadingConsumer {
-        final Map<String, MeterReadings.Builder> meters = new LinkedHashMap<>();
-        private final MeterKey key;
-        private final Map<String, MeterRecord> records = new HashMap<>();
-        private final List<MeterPeriod> periods;
-        private final SeriesChunk.Builder header = SeriesChunk.newBuilder();
-        private String chunkMeterId = "";
-        private boolean hasProblem;
-
-        KeyEncoder(MeterKey key) {
-            this.key = key;
-            // An apostrophe keeps a spreadsheet from rounding a long number.
-            String id = Checks.normalizeName(key.id());
-            List<MeterPeriod> exact = listPeriods(id);
-            periods = exact.isEmpty() && id.startsWith("'") ? listPeriods(id.substring(1)) : exact;
-        }
-
-        void encodeSeries(HeldSeries series) {
-            header.setSeriesCode(series.seriesCode);
-            series.forEachReading(grid.getIntervalSeconds(), this);
-            finishChunk();
-        }
-
-        @Override
-        public void acceptReading(
-                long lineNumber, long startSeconds, int seconds, int wattHours, int quality, long revision) {
-            countByQuality[quality]++;
-            wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
-            String meterId = findMeterId(startSeconds * 1000);
-            if (meterId == null) {
-                if (quality != ValueStatus.MISSING) {
-                    reportUnowned(lineNumber, startSeconds);
-                }
-                return;
-            }
-            int intervalCount = seconds / grid.getIntervalSeconds();
-            if (!meterId.equals(chunkMeterId) || chunk.getReadingCount() + intervalCount > MAX_CHUNK_VALUE_COUNT) {
-                finishChunk();
-                chunkMeterId = meterId;
-            }
-            long firstInterval = startSeconds / grid.getIntervalSeconds();
-            int status = ValueStatus.createStatus(quality, firstInterval, intervalCount);
-            int remainder = wattHours;
-            for (int offset = 0; offset < intervalCount; offset++) {
-                int part = remainder / (intervalCount - offset);
-                remainder -= part;
-                while (!chunk.tryAdd(grid.getStartMillis(firstInterval + offset), part, 0, revision, status)) {
-                    finishChunk();
-                }
-                if (chunk.getReadingCount() == 1) {
-                    header.setLineNumber(lineNumber);
-                }
-            }
-        }
-
-        private List<MeterPeriod> listPeriods(String id) {
-            return switch (key.column()) {
-                case "home_id" -> registry.listHomePeriods(id);
-                case "account_id" -> registry.listAccountPeriods(id);
-                default -> getRecord(id).getPeriodsList();
-            };
-        }
-
-        private MeterRecord getRecord(String meterId) {
-            return records.computeIfAbsent(meterId, registry::getMeter);
-        }
-
-        private @Nullable String findMeterId(long timeMillis) {
-            String meterId = null;
-            for (int index = 0; index < periods.size(); index++) {
-                if (MeterRegistry.containsTime(periods.get(index), timeMillis)) {
-                    if (meterId != null) {
-                        return null;
-                    }
-                    meterId = periods.get(index).getMeterId();
-                }
-            }
-            return meterId;
-        }
-
-        private void reportUnowned(long lineNumber, long startSeconds) {
-            unownedCount++;
-            if (!hasProblem) {
-                hasProblem = true;
-                addProblem(() -> "%s, from line %d: %s='%s' has %s at %s"
-                        .formatted(
-                                fileName,
-                                lineNumber,
-                                key.column(),
-                                InvalidInputException.truncateValue(key.id()),
-                                periods.stream()
-                                                .anyMatch(period ->
-                                                        MeterRegistry.containsTime(period, startSeconds * 1000))
-                                        ? "several meters"
-                                        : "no period from 'meter import'",
-                                Instant.ofEpochSecond(startSeconds)));
-            }
-        }
-
-        private void finishChunk() {
-            if (chunk.getReadingCount() > 0) {
-                meters.computeIfAbsent(chunkMeterId, id -> PremisesBatches.createMeter(id, getRecord(id)))
-                        .addChunks(header.setChunk(
-                                UnsafeByteOperations.unsafeWrap(chunk.build().getEncoded())));
-            }
-        }
     }
 }

@@ -37,7 +37,10 @@ record PremisesImporter(NodeContext context, Supplier<CenterState> currentState,
                     options.fileName(),
                     PremisesGrid.createGrid(context.config().readingIntervalS()),
                     state.getMeters(),
-                    new HomeRegions(state.getDirectory(), context.config().getRegionNames()),
+                    new HomeRegions(
+                            state.getDirectory(),
+                            state.getHomeHistory(),
+                            context.config().getRegionNames()),
                     batches);
             List<String> ignoredColumns = format.readValues(
                     new ReadingFormat.Source(

@@ -7,6 +7,7 @@ import io.gridshed.replication.ArchiveScope;
 import io.gridshed.server.task.Signal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Gets a decision out of the center's site: into the archive or, while that is slow or unavailable, to the cells. */
 record DecisionProtector(CenterReplica replica, RegionLinks links) {
@@ -15,11 +16,11 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
 
     private static final Duration COPY_TIMEOUT = Duration.ofMillis(400);
 
-    CompletableFuture<?> protectDecision(Decision decision) {
-        return CompletableFuture.runAsync(() -> awaitProtection(decision), Thread::startVirtualThread);
+    CompletableFuture<?> protectDecision(Decision decision, Predicate<String> regionFilter) {
+        return CompletableFuture.runAsync(() -> awaitProtection(decision, regionFilter), Thread::startVirtualThread);
     }
 
-    private void awaitProtection(Decision decision) {
+    private void awaitProtection(Decision decision, Predicate<String> regionFilter) {
         var stored = new Signal(replica.getWaiter());
         var _ = replica.awaitArchivedAsync(ArchiveScope.APPLIED_ENTRIES).thenRun(stored::notifyWaiter);
         try {
@@ -27,6 +28,9 @@ record DecisionProtector(CenterReplica replica, RegionLinks links) {
                 return;
             }
             for (RegionLink link : links.listLinks()) {
+                if (!regionFilter.test(link.getRegion())) {
+                    continue;
+                }
                 var _ = link.applyChange(replica.readState(
                                 state -> DecisionCopies.createMessage(state, link.getRegion(), decision)))
                         .thenAccept(result -> RejectedChangeException.checkAccepted(link.getRegion(), result))

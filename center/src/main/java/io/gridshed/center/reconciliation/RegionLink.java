@@ -7,6 +7,7 @@ import io.gridshed.core.region.EventPriorities;
 import io.gridshed.core.region.proto.ControlResult;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
+import io.gridshed.core.region.proto.LocalAuditRecord;
 import io.gridshed.core.region.proto.OwnershipLists;
 import io.gridshed.core.region.proto.RegistryChange;
 import io.gridshed.core.time.TimeSource;
@@ -29,6 +30,7 @@ import io.gridshed.server.rpc.SiteCaller;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -211,6 +213,22 @@ public final class RegionLink {
                 .setMaxDeviceCount(maxDeviceCount)
                 .build();
         return Futures.awaitResult(callRegion(timeout, HEDGE_DELAY, stub -> stub.listLocalActions(request)));
+    }
+
+    /** Returns the cancels among the actions at the region's own API that follow {@code afterSequence}. */
+    public List<LocalAuditRecord> fetchLocalCancels(long afterSequence) {
+        List<LocalAuditRecord> cancels = new ArrayList<>();
+        long sequence = afterSequence;
+        while (true) {
+            List<LocalAuditRecord> records = fetchLocalActions(
+                            sequence, /* deviceOffset= */ 0, /* maxDeviceCount= */ 1, getCallTimeout())
+                    .getRecordsList();
+            if (records.isEmpty()) {
+                return cancels;
+            }
+            records.stream().filter(record -> record.getAction().hasCancel()).forEach(cancels::add);
+            sequence = records.getLast().getSequence();
+        }
     }
 
     private CompletableFuture<CapacityQuote> requestQuote(EventSpec spec) {

@@ -13,19 +13,11 @@ import java.util.stream.Stream;
 /**
  * Finds a second spelling that another request has committed between the {@link SpellingCheck} of a file and its last entry.
  * Every import runs it after its commit, so at least the later of two concurrent imports sees both spellings.
+ *
+ * @param foldedHashes of the file's identifiers that had no other spelling; this object owns the array
  */
-final class ConcurrentSpellingCheck {
-    private final IdentifierColumn column;
-    private final IdentifierRule rule;
-    private final long[] foldedHashes;
-
-    /** @param foldedHashes of the file's identifiers that had no other spelling; this object owns the array */
-    ConcurrentSpellingCheck(IdentifierColumn column, IdentifierRule rule, long[] foldedHashes) {
-        this.column = column;
-        this.rule = rule;
-        this.foldedHashes = foldedHashes;
-    }
-
+@SuppressWarnings("ArrayRecordComponent") // Checks are never compared.
+record ConcurrentSpellingCheck(IdentifierColumn column, IdentifierRule rule, long[] foldedHashes) {
     /** Describes the first identifier of {@code checks} that has two spellings in the current state. */
     static Optional<String> findConflict(List<ConcurrentSpellingCheck> checks, CenterReplica replica) {
         return checks.stream()

@@ -2,8 +2,8 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.Maps;
 import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;

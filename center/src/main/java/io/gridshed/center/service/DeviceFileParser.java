@@ -5,9 +5,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.gridshed.center.service.DeviceRows.Change;
 import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.Checks;
@@ -20,7 +20,6 @@ import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.protocol.message.DeviceType;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -161,7 +160,7 @@ final class DeviceFileParser {
             rows.rowCountByChange[Change.SKIPPED.ordinal()]++;
             return;
         }
-        String regionName = parseRegion();
+        String regionName = region.getChoice(regions, name -> name);
         if (index == DeviceIdTable.NOT_FOUND || index >= initialDeviceCount) {
             rows.newDeviceIds.addId(id, reader.getLineNumber());
             rows.addRow(
@@ -224,14 +223,6 @@ final class DeviceFileParser {
                     });
         }
         comfort.checkRetainedRanges(device);
-    }
-
-    private String parseRegion() {
-        int index = regions.indexOf(region.getText().toLowerCase(Locale.ROOT));
-        if (index < 0) {
-            throw region.createError("is not one of " + regions);
-        }
-        return regions.get(index);
     }
 
     private DeviceRecord parseAttributes(DeviceRecord.Builder device) {

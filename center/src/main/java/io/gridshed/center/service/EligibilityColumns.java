@@ -2,9 +2,9 @@ package io.gridshed.center.service;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.KnownColumns;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -452,9 +452,10 @@ public final class EventQuoter {
                 .build();
     }
 
+    /** Whole seconds, as {@code restore_window_s} shows it. */
     private long computeDefaultWindowMillis(EventRecordOrBuilder event) {
         return Math.min(
-                EventSchedules.computeLongestShedMillis(event) / 10,
+                EventSchedules.computeLongestShedMillis(event) / 10 / 1000 * 1000,
                 settings.maxDefaultRestoreWindow().toMillis());
     }
 

@@ -2,8 +2,8 @@ package io.gridshed.center.service;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.format.InvalidInputException;

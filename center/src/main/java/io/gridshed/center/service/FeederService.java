@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.gridshed.center.CenterSettings;
 import io.gridshed.center.log.CenterReplica;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.client.http.Page;
@@ -77,8 +78,8 @@ public record FeederService(CenterSettings settings, CenterReplica replica) {
         Map<String, Long> limits = new TreeMap<>();
         Map<String, Long> lineNumbers = new LinkedHashMap<>();
         CsvReader reader = upload.openReader(List.of("feeder", "max_rebound_mw"));
-        CsvReader.Column feederColumn = reader.getColumn("feeder");
-        CsvReader.Column limitColumn = reader.getColumn("max_rebound_mw");
+        Column feederColumn = reader.getColumn("feeder");
+        Column limitColumn = reader.getColumn("max_rebound_mw");
         while (reader.nextRow()) {
             if (limits.size() == MAX_ROW_COUNT) {
                 throw reader.createError("a file may have at most " + MAX_ROW_COUNT + " feeders");
@@ -113,7 +114,7 @@ public record FeederService(CenterSettings settings, CenterReplica replica) {
     }
 
     /** Returns 0 for "none", which removes a limit. */
-    private static long readLimitWatts(CsvReader.Column column) {
+    private static long readLimitWatts(Column column) {
         if (Ascii.equalsIgnoreCase(column.getRawText().strip(), "none")) {
             return 0;
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.operator.Checks;
@@ -42,11 +43,11 @@ final class MeterFileParser {
     private final MeterRegistry registry;
     private final DeviceDirectory directory;
     private final @Nullable ZoneId zone;
-    private final CsvReader.Column meter;
-    private final CsvReader.Column home;
-    private final CsvReader.Column account;
-    private final CsvReader.Column start;
-    private final CsvReader.Column end;
+    private final Column meter;
+    private final Column home;
+    private final Column account;
+    private final Column start;
+    private final Column end;
     private final MeterBatch.Builder batch = MeterBatch.newBuilder();
     /** From the hash of a meter and start to that of the whole period. */
     private final Long2IntOpenHashMap periodHashes = new Long2IntOpenHashMap();
@@ -132,7 +133,7 @@ final class MeterFileParser {
             return;
         }
         periodHashes.put(key, period.hashCode());
-        for (CsvReader.Column column : List.of(meter, home)) {
+        for (Column column : List.of(meter, home)) {
             if (rowCountByIdHash.addTo(computeHash(column.getName() + column.getText()), 1) == MAX_PERIOD_COUNT) {
                 throw column.createError("is in more than " + MAX_PERIOD_COUNT + " rows");
             }
@@ -171,7 +172,7 @@ final class MeterFileParser {
         return last.getStartMillis();
     }
 
-    private String readId(CsvReader.Column column) {
+    private String readId(Column column) {
         String id = Checks.normalizeName(column.getText());
         column.checkPattern();
         if (!DeviceIdTable.isValidId(id)
@@ -190,7 +191,7 @@ final class MeterFileParser {
     }
 
     /** A date is the start of its day in {@link #start}, and includes that day in {@link #end}. */
-    private long readTimeMillis(CsvReader.Column column) {
+    private long readTimeMillis(Column column) {
         Instant time = column.parseText(
                 text -> Timestamps.parseBound(text, zone, reader.getMapping().dateFormat(), column.equals(end)));
         // Billing systems write 1900-01-01 and 9999-12-31 for an absent bound.

@@ -1,8 +1,7 @@
 package io.gridshed.center.service;
 
-import com.google.common.collect.Lists;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.core.device.MeterRange;
 import io.gridshed.core.region.RegionInputs;
@@ -58,15 +57,9 @@ final class MeteringColumns {
     }
 
     private MeteringKind parseKind() {
-        if (metering.isEmpty()) {
-            return MeteringKind.METERED;
-        }
-        for (MeteringKind kind : MeteringKind.ALL) {
-            if (kind.getExternalName().equalsIgnoreCase(metering.getText())) {
-                return kind;
-            }
-        }
-        throw metering.createError("is not one of " + Lists.transform(MeteringKind.ALL, MeteringKind::getExternalName));
+        return metering.isEmpty()
+                ? MeteringKind.METERED
+                : metering.getChoice(MeteringKind.ALL, MeteringKind::getExternalName);
     }
 
     private int parseRefreshSeconds() {

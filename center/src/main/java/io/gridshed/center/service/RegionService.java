@@ -119,6 +119,11 @@ public final class RegionService {
                         .setRegion(region)
                         .setCellId(status.getCellId())
                         .setCancelsEvents(scheduledEvents == ScheduledEvents.CANCEL);
+                long mergedSequence = replica.readState(
+                        state -> state.getCells().getCell(region).getLocalActionSequence());
+                if (status.getLastLocalActionSequence() > mergedSequence) {
+                    cell.addAllUnmergedCancels(link.fetchLocalCancels(mergedSequence));
+                }
                 listedResults.forEach(manifest -> cell.putListedResultVersions(manifest.eventId(), manifest.version()));
             } else {
                 operation.setRefusal(RequestRunner.createRefusal(

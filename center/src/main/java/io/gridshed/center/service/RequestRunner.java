@@ -137,6 +137,13 @@ public final class RequestRunner {
                     .build();
             throw createRefusal(decision, refusal, progress.refusedRegions());
         }
+        if (pendingRegions.isEmpty() && !progress.effectiveRegions().isEmpty()) {
+            // A restored center recovers the change from these regions, and must then recognize a replay. A copy
+            // elsewhere,
+            // or before the delivery, could acknowledge an exemption that no region has.
+            replica.protectDecision(decision, progress.effectiveRegions()::contains)
+                    .join();
+        }
         return new OperationResponse(
                 pendingRegions.isEmpty() ? Outcome.ACKNOWLEDGED : Outcome.PENDING,
                 decision.getRequestId(),

@@ -1,9 +1,6 @@
 package io.gridshed.center.service;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.io.ByteStreams;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.ParallelCsvParser;
@@ -46,7 +43,7 @@ final class StagedImport implements Closeable {
     private final OutputStream output;
     private final long maxIdentifierBytes;
     private final Map<String, PartialBatch> partialBatches = new TreeMap<>();
-    private final Deque<BatchSize> batchSizes = new ArrayDeque<>();
+    private final Deque<Integer> batchDeviceCounts = new ArrayDeque<>();
     private final Map<String, Long> rowCountByRegion = new TreeMap<>();
     private final long[] rowCountByChange = new long[DeviceRows.Change.values().length];
     private final Set<String> releasingRegions = new TreeSet<>();
@@ -58,9 +55,14 @@ final class StagedImport implements Closeable {
 
     record Batch(DeviceBatch content, int deviceCount) {}
 
-    private record PartialBatch(DeviceBatch.Builder content, int deviceCount) {}
+    private final class PartialBatch {
+        final DeviceBatch.Builder content;
+        int deviceCount;
 
-    private record BatchSize(int byteCount, int deviceCount) {}
+        PartialBatch(String region) {
+            content = DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields);
+        }
+    }
 
     /**
      * @param file empty; this object closes it
@@ -120,8 +122,8 @@ final class StagedImport implements Closeable {
             throw reader.createError("no device follows the header");
         }
         concurrentChecks = identifiers.checkRegistry(restrictions.get());
-        for (String region : List.copyOf(partialBatches.keySet())) {
-            writeBatch(region);
+        for (PartialBatch batch : partialBatches.values()) {
+            writeBatch(batch);
         }
         file.position(0);
     }
@@ -139,13 +141,8 @@ final class StagedImport implements Closeable {
     }
 
     Optional<Batch> readNextBatch() throws IOException {
-        if (batchSizes.isEmpty()) {
-            return Optional.empty();
-        }
-        BatchSize size = batchSizes.removeFirst();
-        byte[] batch = new byte[size.byteCount()];
-        ByteStreams.readFully(Channels.newInputStream(file), batch);
-        return Optional.of(new Batch(DeviceBatch.parseFrom(batch), size.deviceCount()));
+        return Optional.ofNullable(DeviceBatch.parseDelimitedFrom(Channels.newInputStream(file)))
+                .map(content -> new Batch(content, batchDeviceCounts.removeFirst()));
     }
 
     long getRowCount() {
@@ -195,29 +192,18 @@ final class StagedImport implements Closeable {
     }
 
     private void addRecords(String region, PackedRecords.Encoder records) throws IOException {
-        if (getPartialBatch(region).deviceCount() + records.getRecordCount() > MAX_BATCH_DEVICE_COUNT) {
-            writeBatch(region);
+        PartialBatch batch = partialBatches.computeIfAbsent(region, PartialBatch::new);
+        if (batch.deviceCount + records.getRecordCount() > MAX_BATCH_DEVICE_COUNT) {
+            writeBatch(batch);
         }
-        PartialBatch batch = getPartialBatch(region);
-        partialBatches.put(
-                region,
-                new PartialBatch(
-                        batch.content().addPackedDevices(records.toByteString()),
-                        batch.deviceCount() + records.getRecordCount()));
+        batch.content.addPackedDevices(records.toByteString());
+        batch.deviceCount += records.getRecordCount();
     }
 
-    private PartialBatch getPartialBatch(String region) {
-        return partialBatches.computeIfAbsent(region, _ -> new PartialBatch(createEmptyBatch(region), 0));
-    }
-
-    private DeviceBatch.Builder createEmptyBatch(String region) {
-        return DeviceBatch.newBuilder().setRegion(region).addAllRetainedFields(retainedFields);
-    }
-
-    private void writeBatch(String region) throws IOException {
-        PartialBatch batch = requireNonNull(partialBatches.remove(region));
-        byte[] bytes = batch.content().build().toByteArray();
-        output.write(bytes);
-        batchSizes.add(new BatchSize(bytes.length, batch.deviceCount()));
+    private void writeBatch(PartialBatch batch) throws IOException {
+        batch.content.build().writeDelimitedTo(output);
+        batchDeviceCounts.add(batch.deviceCount);
+        batch.content.clearPackedDevices();
+        batch.deviceCount = 0;
     }
 }

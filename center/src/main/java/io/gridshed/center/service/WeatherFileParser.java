@@ -1,7 +1,7 @@
 package io.gridshed.center.service;
 
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.core.forecast.proto.TimeSeries;
 import io.gridshed.core.forecast.proto.WeatherImport;

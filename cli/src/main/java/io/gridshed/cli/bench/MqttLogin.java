@@ -4,6 +4,7 @@ import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.config.NodePort;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.operator.OperatorClient;
 import io.netty.buffer.ByteBuf;
@@ -46,7 +47,7 @@ final class MqttLogin {
         center.exportCredentials(List.of(DEVICE_ID), credentials);
         try (var reader = CsvReader.openReader(
                 new ByteArrayInputStream(credentials.toByteArray()), "credentials", List.of("key"))) {
-            CsvReader.Column key = reader.getColumn("key");
+            Column key = reader.getColumn("key");
             if (!reader.nextRow()) {
                 throw new IOException("device_id=" + DEVICE_ID + " has no credentials");
             }

@@ -88,7 +88,9 @@ final class AddConnectorCommand extends TopologyChangeCommand {
         ClusterConfig newConfig;
         try {
             var layout = new ConnectorLayout(config, publicHost, basePort);
-            layout.putConnector(createConnector(config));
+            ConnectorConfig connector = createConnector(config);
+            ConnectorProcess.checkSettings(connector);
+            layout.putConnector(connector);
             for (String region : regions.isEmpty() ? config.getRegionNames() : ImmutableSet.copyOf(regions)) {
                 layout.addProcesses(
                         name,

@@ -1,8 +1,8 @@
 package io.gridshed.cli.device;
 
 import io.gridshed.cli.common.FileOptions;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.ExemptionKind;
 import java.io.IOException;
@@ -97,7 +97,7 @@ final class DeviceSelection {
         List<String> allIds = new ArrayList<>(deviceIds);
         if (file != null) {
             try (CsvReader reader = options.openReader(file, List.of("device_id"), null)) {
-                CsvReader.Column deviceId = reader.getColumn("device_id");
+                Column deviceId = reader.getColumn("device_id");
                 while (reader.nextRow()) {
                     if (allIds.size() >= Checks.MAX_ID_COUNT) {
                         throw reader.createError(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.cli.operator.LocalTimes;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.operator.TargetStep;
@@ -26,8 +27,8 @@ final class StepFile {
     static List<TargetStep> readSteps(Path file, LocalTimes times, @Nullable Instant reference) throws IOException {
         List<TargetStep> steps = new ArrayList<>();
         try (CsvReader reader = CsvReader.openReader(file, List.of("start", "target_mw"))) {
-            CsvReader.Column start = reader.getColumn("start");
-            CsvReader.Column target = reader.getColumn("target_mw");
+            Column start = reader.getColumn("start");
+            Column target = reader.getColumn("target_mw");
             while (reader.nextRow()) {
                 if (steps.size() == EventSteps.MAX_STEP_COUNT) {
                     throw reader.createError("an event may have at most " + EventSteps.MAX_STEP_COUNT + " steps");

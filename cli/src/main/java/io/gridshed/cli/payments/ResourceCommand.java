@@ -8,6 +8,7 @@ import io.gridshed.cli.operator.ChangeCommand;
 import io.gridshed.cli.operator.DownloadCommand;
 import io.gridshed.cli.operator.ListCommand;
 import io.gridshed.cli.operator.TextTable;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.markets.Market;
 import io.gridshed.client.markets.MarketResource;
@@ -139,7 +140,7 @@ public final class ResourceCommand {
             }
             Set<String> homeIds = new LinkedHashSet<>();
             try (CsvReader reader = fileOptions.openReader(file, List.of("home_id"), null)) {
-                CsvReader.Column homeId = reader.getColumn("home_id");
+                Column homeId = reader.getColumn("home_id");
                 while (reader.nextRow()) {
                     homeIds.add(homeId.getText());
                 }

@@ -10,7 +10,9 @@ import io.gridshed.client.config.NodeConfig;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.client.http.NodeInfo;
 import io.gridshed.client.http.ProblemException;
+import io.gridshed.client.operator.ClusterHealth.RegionState;
 import io.gridshed.client.operator.OperatorClient;
+import io.gridshed.connector.ConnectorMonitor;
 import io.gridshed.server.http.NodeRoutes;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.simulator.runner.Polling;
@@ -49,7 +51,8 @@ public final class ClusterMonitor implements AutoCloseable {
 
     public ClusterMonitor(ClusterDirectory directory, ClusterConfig config) {
         this.config = config;
-        connectors = Suppliers.memoize(() -> new ConnectorMonitor(directory));
+        connectors = Suppliers.memoize(
+                () -> new ConnectorMonitor(directory.getSecrets().getAuthorityCertificateFile()));
         for (NodeConfig node : config.nodes()) {
             clients.put(node.id(), OperatorClient.connectToSite(directory, List.of(node), Duration.ZERO));
         }
@@ -94,7 +97,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
 
     /**
-     * Waits until every node and connector process is ready.
+     * Waits until every node and connector process is ready, except for the processes of a region that needs a rebuild.
      *
      * @throws IOException if a node's process has ended, or after a timeout; the message names its log file
      */
@@ -107,8 +110,24 @@ public final class ClusterMonitor implements AutoCloseable {
         }
 
         for (ConnectorProcessConfig process : ConnectorConfig.listRunnableProcesses(config.connectors())) {
-            waitForProcess(processes, process.id(), () -> connectors.get().isReady(process));
-            progressListener.accept(process.id() + " is ready");
+            waitForProcess(
+                    processes, process.id(), () -> connectors.get().isReady(process) || needsRebuild(process.region()));
+            progressListener.accept(
+                    needsRebuild(process.region())
+                            ? "%s waits for 'gridshed region rebuild %s'".formatted(process.id(), process.region())
+                            : process.id() + " is ready");
+        }
+    }
+
+    private boolean needsRebuild(String region) {
+        String centerNodeId =
+                config.getSiteNodes(ClusterConfig.CENTER).getFirst().id();
+        try {
+            return Objects.requireNonNull(clients.get(centerNodeId)).getHealth().regions().stream()
+                    .anyMatch(health -> health.region().equals(region) && health.state() == RegionState.NEEDS_REBUILD);
+        } catch (ProblemException e) {
+            failureByNodeId.put(centerNodeId, e.getProblem().detail());
+            return false;
         }
     }
 

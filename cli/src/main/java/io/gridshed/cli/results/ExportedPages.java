@@ -2,6 +2,7 @@ package io.gridshed.cli.results;
 
 import com.google.common.hash.HashCode;
 import com.google.common.io.Closer;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.readings.LongRow;
 import io.gridshed.core.readings.ReadingFlags;
@@ -46,7 +47,7 @@ final class ExportedPages implements Closeable {
     private static final class Cursor {
         private final Path file;
         private final CsvReader reader;
-        private final List<CsvReader.Column> columns;
+        private final List<Column> columns;
         private boolean hasRow;
 
         Cursor(Path file, List<String> columnNames, Closer closer) throws IOException {
@@ -125,9 +126,8 @@ final class ExportedPages implements Closeable {
         List<HashCode> leaves = new ArrayList<>();
         long firstLineNumber = rowCursor.reader.getLineNumber();
         while (rowCursor.hasRow) {
-            List<String> cells = rowCursor.columns.stream()
-                    .map(CsvReader.Column::getOptionalText)
-                    .toList();
+            List<String> cells =
+                    rowCursor.columns.stream().map(Column::getOptionalText).toList();
             List<String> fields = cells.subList(0, cells.size() - 1);
             HashCode leaf = MerkleTree.hashLeaf(RowCodec.encodeFields(fields));
             if (!leaf.toString().equals(cells.getLast())) {

@@ -128,7 +128,7 @@ class ConsoleStateTest {
             home.awaitText("tr:has-text('dialysis')", "In force");
         }
         tab.openPage("event?event=paused");
-        tab.awaitText(".verdict", "Cancelled", "the release");
+        tab.awaitText(".verdict", "Cancelled", "release");
         assertThat(tab.page.locator("path.partial").getAttribute("d")).contains("L");
         tab.openPage("event?event=partial");
         tab.awaitText("[aria-label='Regions of the event'] tr:has-text('south')", "Left out");
@@ -274,16 +274,16 @@ class ConsoleStateTest {
 
     @Test
     void keepsAnUnansweredDispatchFromTheNextOperatorOfTheTab() throws IOException {
-        dispatchWithoutAnswer("handover");
+        dispatchWithoutAnswer("unanswered");
         tab.clickButton("Back");
         tab.clickButton("Sign out");
         tab.signIn(createToken("dispatcher", "night"));
 
-        previewEvent("handover");
+        previewEvent("unanswered");
         tab.clickButton("Create event…");
         assertThat(tab.confirmDialog()).doesNotContain("Retry");
         tab.awaitCount(".verdict", 1);
-        assertThat(listEventsNamed("handover")).hasSize(2);
+        assertThat(listEventsNamed("unanswered")).hasSize(2);
     }
 
     @Test

@@ -99,7 +99,7 @@ class ApiDescriptionTest {
                 .collect(Collectors.groupingBy(Operation::formatRoles, TreeMap::new, Collectors.toList()))
                 .forEach((roles, operations) ->
                         table.append("| %s | %s |\n".formatted(roles, formatRoutes(operations))));
-        assertPublished("roles.md", table.toString());
+        assertPublished("reference/roles.md", table.toString());
     }
 
     @ParameterizedTest

@@ -133,6 +133,8 @@ class ConnectorEndToEndTest {
                         .err())
                 .contains("acne", "connector add");
         assertThat(cluster.runCli("connector add acme --kind mqtt").err()).contains("already has kind=external");
+        assertThat(cluster.runCli("connector add new --kind vendor_cloud").err())
+                .contains("settings of connector=new");
         assertThat(cluster.runCli("connector add new --kind zigbee").err()).contains("--kind=zigbee must be one of");
         assertThat(cluster.runCli(
                                 "connector add new --kind mqtt --base-port",
@@ -229,7 +231,12 @@ class ConnectorEndToEndTest {
                 workDirectory));
         CLOSER.register(transport::close);
         var link = new ConnectorLink(
-                cluster.config, region, transport, SystemTimeSource.INSTANCE, new SimpleMeterRegistry());
+                cluster.config,
+                region,
+                transport,
+                () -> CompletableFuture.completedFuture(false),
+                SystemTimeSource.INSTANCE,
+                new SimpleMeterRegistry());
         var tasks = new TaskRunner(NodeRuntime.SYSTEM, new SimpleMeterRegistry());
         CLOSER.register(tasks::closeAndWait);
         tasks.repeatTask("link", Duration.ofMillis(10), link::runOnce);

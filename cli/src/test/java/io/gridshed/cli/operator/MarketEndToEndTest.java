@@ -64,6 +64,10 @@ class MarketEndToEndTest {
                     "readings import",
                     writeFile(READINGS_HEADER + formatRows(reportingDevices, name -> name + "," + start + ",10,4")));
 
+            cluster.runForJson(
+                    "device import",
+                    writeFile("device_id,region,device_type,rated_kw,home_id\na,north,water_heater,4.5,home-later\n"));
+
             Path output = directory.resolve("pjm");
             cluster.runForJson("settlement export E1 --market pjm --output", output);
 

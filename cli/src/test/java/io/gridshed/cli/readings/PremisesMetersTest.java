@@ -181,6 +181,31 @@ class PremisesMetersTest {
         assertThat(listNetValues("fine")).containsExactly(30);
     }
 
+    /** The file exceeds what the center groups at once, and its rows are in several blocks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sumsTheShortIntervalsOfALargeFileThatIsSortedByTime(boolean isDescending) throws IOException {
+        int meterCount = 30_000;
+        registerMeters(IntStream.range(0, meterCount)
+                .mapToObj("sorted-%d,sorted-%<d,a"::formatted)
+                .collect(Collectors.joining("\n")));
+        var rows = new StringBuilder("meter_id,interval_start,interval_seconds,energy_wh,quality\n");
+        for (int step = 0; step < 6; step++) {
+            String time =
+                    start.plusSeconds(300L * (isDescending ? 11 - step : step)).toString();
+            for (int meter = 0; meter < meterCount; meter++) {
+                rows.append(
+                        "sorted-" + meter + "," + time + ",300,10," + (step % 2 == 0 ? "actual" : "estimated") + "\n");
+            }
+        }
+
+        JsonNode report = cluster.runForJson("readings import", writeFile(rows.toString()));
+
+        assertThat(report.get("missing_count").asInt()).isZero();
+        assertThat(report.get("counted_count").asInt()).isEqualTo(2 * meterCount);
+        assertThat(listNetValues("sorted-29999")).isNotEmpty().containsOnly(30);
+    }
+
     @Test
     void givesStoredReadingsToTheHomeOfACorrectedPeriod() throws IOException {
         registerMeters("c,first,a");

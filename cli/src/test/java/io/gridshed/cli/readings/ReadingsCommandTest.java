@@ -62,6 +62,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands against a center and a region of one node each. Each test has its own device. */
 class ReadingsCommandTest {
@@ -269,6 +270,17 @@ class ReadingsCommandTest {
         String file = HEADER + "e,%s,3600,1200\ne,%s,3600,7\n".formatted(midnight.minusSeconds(1800), midnight);
 
         assertThat(sendFile(file, "readings", "import").output()).contains("1 counted, 0 repeated, 1 conflicted");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A part of an incomplete finer series is reported as counted",
+            withExceptions = AssertionError.class)
+    void reportsNoRowAsCountedWhileALongerRowCountsInstead() throws IOException {
+        Instant midnight = START.truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(4));
+        String file = HEADER + "e,%s,3600,720\ne,%s,1800,100\n".formatted(midnight, midnight);
+
+        assertThat(sendFile(file, "readings", "import").output()).contains("1 counted");
     }
 
     @Test

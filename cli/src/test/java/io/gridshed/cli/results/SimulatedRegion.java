@@ -285,6 +285,11 @@ final class SimulatedRegion implements ReadOnlyControlPlane, ReadingSource, Prem
     }
 
     @Override
+    public Set<String> findSharedHomes(List<String> homeIds, long readingsIndex, long startMillis, long endMillis) {
+        return Set.of();
+    }
+
+    @Override
     public ReadingSource createHomeSource(int intervalSeconds, IntFunction<String> getHomeId) {
         return new ReadingSource() {
             @Override

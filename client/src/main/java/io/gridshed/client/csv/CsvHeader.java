@@ -145,7 +145,7 @@ final class CsvHeader {
         List<CsvHeader> candidates = new ArrayList<>();
         for (char separator : List.of(',', ';', '\t', '|')) {
             try {
-                CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber).readRecord();
+                CsvRecord record = new CsvRecords(Reader.of(text), separator, lineNumber, 0).readRecord();
                 if (record != null) {
                     candidates.add(new CsvHeader(record, separator, mapping, requiredColumns));
                 }

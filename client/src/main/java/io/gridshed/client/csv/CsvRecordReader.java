@@ -23,13 +23,13 @@ public final class CsvRecordReader {
 
     private final String sourceName;
     private final CsvRecords records;
-    private CsvRecords.CsvRecord record = new CsvRecords.CsvRecord(1, List.of(), List.of(), 0, -1, false);
+    private CsvRecords.CsvRecord record = new CsvRecords.CsvRecord(1, List.of(), List.of(), -1, false);
 
     public CsvRecordReader(InputStream input, String sourceName) throws IOException {
         this.sourceName = sourceName;
         var text = new BufferedReader(new InputStreamReader(input, UTF_8));
         var _ = CsvHeader.peekPrefix(text);
-        records = new CsvRecords(text, ',', 1);
+        records = new CsvRecords(text, ',', 1, /* headerCellCount= */ 0);
     }
 
     /** Advances to the next record that has a value, and returns false at the end of the file. */
@@ -58,7 +58,7 @@ public final class CsvRecordReader {
 
     public double getNumber(int index) {
         String text = getField(index);
-        double plain = text.isEmpty() ? Double.NaN : CsvReader.parsePlainNumber(text, /* acceptsPoint= */ true);
+        double plain = text.isEmpty() ? Double.NaN : NumberParser.parsePlainNumber(text, /* acceptsPoint= */ true);
         if (!Double.isNaN(plain)) {
             return plain;
         }

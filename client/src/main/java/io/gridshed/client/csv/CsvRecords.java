@@ -44,12 +44,7 @@ final class CsvRecords {
      * @param isUnterminated whether the record is shorter than the header, and the text ends here without a line break
      */
     record CsvRecord(
-            long lineNumber,
-            List<String> cells,
-            List<String> lines,
-            int charCount,
-            int firstSeparatorIndex,
-            boolean isUnterminated) {
+            long lineNumber, List<String> cells, List<String> lines, int firstSeparatorIndex, boolean isUnterminated) {
         String getCell(int index) {
             return index < cells.size() ? cells.get(index) : "";
         }
@@ -59,10 +54,7 @@ final class CsvRecords {
         }
     }
 
-    CsvRecords(Reader text, char separator, long firstLineNumber) throws IOException {
-        this(text, separator, firstLineNumber, /* headerCellCount= */ 0);
-    }
-
+    /** @param headerCellCount 0 if there is no header */
     CsvRecords(Reader text, char separator, long firstLineNumber, int headerCellCount) throws IOException {
         this.headerCellCount = headerCellCount;
         this.separator = separator;
@@ -121,6 +113,6 @@ final class CsvRecords {
         }
         nextLineNumber += Math.max(1, lines.size());
         boolean isUnterminated = cells.size() < headerCellCount && isWithinLine();
-        return new CsvRecord(recordLineNumber, cells, lines, charCount, firstSeparatorIndex, isUnterminated);
+        return new CsvRecord(recordLineNumber, cells, lines, firstSeparatorIndex, isUnterminated);
     }
 }

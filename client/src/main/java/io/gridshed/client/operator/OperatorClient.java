@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import io.gridshed.client.config.ClusterDirectory;
 import io.gridshed.client.config.ClusterSecrets;
 import io.gridshed.client.config.NodeConfig;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.Mappers;
 import io.gridshed.client.http.Health;
@@ -220,8 +221,8 @@ public final class OperatorClient implements AutoCloseable {
                 ApiRequest.createRequest("GET", "/v1/events/{}/regions/{}/rounds/{}/devices", eventId, region, round);
         try (var reader =
                 CsvReader.openReader(openResponse(request), request.target(), List.of("device_id", "change"))) {
-            CsvReader.Column deviceId = reader.getColumn("device_id");
-            CsvReader.Column change = reader.getColumn("change");
+            Column deviceId = reader.getColumn("device_id");
+            Column change = reader.getColumn("change");
             while (reader.nextRow()) {
                 consumer.acceptDevice(deviceId.getText(), change.getText().equals("added"));
             }

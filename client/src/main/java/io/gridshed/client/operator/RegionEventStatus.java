@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedCount assigned devices that have confirmed that state
  * @param curtailedCount selected devices that last reported a curtailment in force
  * @param optedOutCount selected devices that have since opted out
- * @param unconfirmedReleaseCount released devices that have yet to confirm the release
+ * @param unconfirmedReleaseCount released devices that have yet to confirm the release, and whose lease may not have expired
  * @param unobservedCount assigned devices and unconfirmed releases whose state is unknown, because both nodes that observe them are down
  * @param plan absent unless the event runs and its shed is known
  * @param rebound the measurements since the last round

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fleet's power at one time. See docs/telemetry.md.
+ * The fleet's power at one time. See docs/reference/telemetry.md.
  *
  * @param time a multiple of {@link #INTERVAL}, and so the same on every center node
  */

@@ -32,10 +32,15 @@ final class ClockChangeResolver {
         rules = zone.getRules();
     }
 
+    /** Returns whether {@link #resolveStart} needs a row whose first occurrence is {@code start}. Any thread may call it. */
+    boolean isNearChange(Instant start) {
+        return !rules.getOffset(start.minus(TRACKED_DISTANCE)).equals(rules.getOffset(start.plus(TRACKED_DISTANCE)));
+    }
+
     /** Returns the start of a row, or nothing if it is ambiguous. Call it once for each row, in file order. */
     Optional<Instant> resolveStart(String deviceId, List<Instant> occurrences, int intervalSeconds) {
         Instant start = occurrences.getFirst();
-        if (rules.getOffset(start.minus(TRACKED_DISTANCE)).equals(rules.getOffset(start.plus(TRACKED_DISTANCE)))) {
+        if (!isNearChange(start)) {
             return Optional.of(start);
         }
         Row previous = previousRowByDevice.get(deviceId);

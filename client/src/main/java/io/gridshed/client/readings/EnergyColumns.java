@@ -2,9 +2,9 @@ package io.gridshed.client.readings;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.ColumnMapping;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.client.readings.ReadingRows.Quality;
 import java.util.List;

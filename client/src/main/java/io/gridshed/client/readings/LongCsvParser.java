@@ -3,11 +3,14 @@ package io.gridshed.client.readings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.DateFormat;
 import io.gridshed.client.csv.Timestamps;
+import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.core.premises.ValueStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,12 +18,14 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV file with one row per premises meter and interval. */
 final class LongCsvParser {
@@ -29,27 +34,35 @@ final class LongCsvParser {
     private static final Pattern MIDNIGHT = Pattern.compile("(?i)0?0:00(:00)?|12:00(:00)? ?AM");
 
     private final CsvReader reader;
-    private final MeterValueSink sink;
+    private final ValueBlock sink;
     private final MeterColumns series;
     private final EnergyColumns energy;
     private final EnergyColumns.Values values;
-    private final CsvReader.Column date;
-    private final CsvReader.Column start;
-    private final CsvReader.Column end;
-    private final CsvReader.Column length;
+    private final Column date;
+    private final Column start;
+    private final Column end;
+    private final Column length;
+    /** Of the whole file. Only the steps of a block may resolve a start, since that depends on the earlier rows. */
     private final ClockChangeResolver clockChanges;
-    private final Map<List<String>, Interval> intervalsByText = new HashMap<>();
+
+    /** Of the whole file, and thread-safe. */
+    private final Map<List<String>, Interval> intervalsByText;
 
     /** @param starts has several elements in the hour that a clock change repeats, and none in the hour that one skips */
-    private record Interval(List<Instant> starts, int seconds) {}
+    private record Interval(List<Instant> starts, int seconds, boolean isNearClockChange) {}
 
     /** @param clockTime the fields as written, read as UTC */
     private record Bound(List<Instant> occurrences, Instant clockTime, boolean isLocal) {}
 
-    LongCsvParser(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
+    private LongCsvParser(
+            CsvReader reader,
+            ValueBlock sink,
+            ClockChangeResolver clockChanges,
+            Map<List<String>, Interval> intervalsByText) {
+        this.reader = reader;
         this.sink = sink;
-        reader = source.openReader(List.of(
-                MeterColumns.KEY_COLUMN, "interval_start or interval_end", EnergyColumns.Values.REQUIRED_COLUMN));
+        this.clockChanges = clockChanges;
+        this.intervalsByText = intervalsByText;
         series = new MeterColumns(reader, sink);
         values = new EnergyColumns.Values(reader);
         energy = new EnergyColumns(reader);
@@ -62,12 +75,23 @@ final class LongCsvParser {
             throw reader.createError(
                     "the header needs interval_seconds, or both interval_start and interval_end. For one length, pass --mapping with {constants: {interval_seconds: 900}}");
         }
-        clockChanges =
-                new ClockChangeResolver(requireNonNullElse(source.mapping().timeZone(), ZoneOffset.UTC));
     }
 
     /** Returns the ignored columns. */
-    List<String> readRows() throws IOException {
+    static List<String> parseFile(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
+        CsvReader file = source.openReader(List.of(
+                MeterColumns.KEY_COLUMN, "interval_start or interval_end", EnergyColumns.Values.REQUIRED_COLUMN));
+        var clockChanges =
+                new ClockChangeResolver(requireNonNullElse(source.mapping().timeZone(), ZoneOffset.UTC));
+        Map<List<String>, Interval> intervalsByText = new ConcurrentHashMap<>();
+        // The constructor checks the header, and marks the columns that it uses.
+        var _ = new LongCsvParser(file, new ValueBlock(), clockChanges, intervalsByText);
+        ValueBlock.parseFile(
+                file, (rows, block) -> new LongCsvParser(rows, block, clockChanges, intervalsByText).readRows(), sink);
+        return file.getIgnoredColumns();
+    }
+
+    private void readRows() throws IOException {
         while (reader.nextRow()) {
             ReadingRows.Quality quality = energy.readQuality();
             boolean isMissing = quality == ReadingRows.Quality.MISSING
@@ -82,65 +106,81 @@ final class LongCsvParser {
                 addRow(isMissing ? ValueStatus.MISSING : MeterColumns.toStatusQuality(quality));
             }
         }
-        return reader.getIgnoredColumns();
     }
 
     private void addRow(int quality) throws IOException {
         Interval interval = getInterval();
-        CsvReader.Column time = start.isPresent() ? start : end;
+        Column time = start.isPresent() ? start : end;
         ZoneId zone = reader.getMapping().timeZone();
         if (interval.starts().isEmpty()) {
             throw time.createError(Timestamps.describeClockChange("does not exist", zone));
         }
         String flow = values.export().isPresent() && energy.readFlow().equals("net") ? "delivered" : energy.readFlow();
-        long startSeconds = clockChanges
-                .resolveStart(flow + series.getId(), interval.starts(), interval.seconds())
-                .orElseThrow(() -> time.createError("does not continue the meter's previous row, and "
-                        + Timestamps.describeClockChange("occurs twice", zone)))
-                .getEpochSecond();
-        addValue(flow, values.selectColumn(), startSeconds, interval.seconds(), quality);
+        LongSupplier orderedStart =
+                interval.isNearClockChange() ? deferStart(flow + series.getId(), interval, time) : null;
+        addValue(flow, values.selectColumn(), interval, orderedStart, quality);
         if (!values.export().isEmpty()) {
-            addValue("received", values.export(), startSeconds, interval.seconds(), quality);
+            addValue("received", values.export(), interval, orderedStart, quality);
         }
     }
 
-    private void addValue(String flow, CsvReader.Column value, long startSeconds, int seconds, int quality)
+    /** Returns the start of the current row in epoch seconds, which is resolved at the first call. */
+    private LongSupplier deferStart(String seriesId, Interval interval, Column time) {
+        InvalidInputException ambiguity = interval.starts().size() > 1
+                ? time.createError("does not continue the meter's previous row, and "
+                        + Timestamps.describeClockChange(
+                                "occurs twice", reader.getMapping().timeZone()))
+                : null;
+        return Suppliers.memoize(() -> clockChanges
+                .resolveStart(seriesId, interval.starts(), interval.seconds())
+                .orElseThrow(() -> requireNonNull(ambiguity))
+                .getEpochSecond())::get;
+    }
+
+    private void addValue(
+            String flow, Column value, Interval interval, @Nullable LongSupplier orderedStart, int quality)
             throws IOException {
         series.selectSeries(flow);
-        sink.addValue(
-                reader.getLineNumber(),
-                startSeconds,
-                seconds,
-                quality == ValueStatus.MISSING ? 0 : energy.readWattHours(value) * energy.readMultiplier(),
-                quality);
+        long lineNumber = reader.getLineNumber();
+        double wattHours = quality == ValueStatus.MISSING ? 0 : energy.readWattHours(value) * energy.readMultiplier();
+        if (orderedStart == null) {
+            sink.addValue(
+                    lineNumber, interval.starts().getFirst().getEpochSecond(), interval.seconds(), wattHours, quality);
+        } else {
+            sink.addStep(target ->
+                    target.addValue(lineNumber, orderedStart.getAsLong(), interval.seconds(), wattHours, quality));
+        }
     }
 
     private Interval getInterval() {
-        if (intervalsByText.size() >= MAX_CACHE_SIZE) {
-            intervalsByText.clear();
+        List<String> key = List.of(date.getRawText(), start.getRawText(), end.getRawText(), length.getRawText());
+        Interval interval = intervalsByText.get(key);
+        if (interval == null) {
+            if (intervalsByText.size() >= MAX_CACHE_SIZE) {
+                intervalsByText.clear();
+            }
+            int seconds = length.isPresent() ? ReadingRows.parseIntervalSeconds(length) : measureSeconds();
+            List<Instant> starts = parseStarts(seconds);
+            interval = new Interval(starts, seconds, !starts.isEmpty() && clockChanges.isNearChange(starts.getFirst()));
+            intervalsByText.put(key, interval);
         }
-        return intervalsByText.computeIfAbsent(
-                List.of(date.getRawText(), start.getRawText(), end.getRawText(), length.getRawText()),
-                _ -> parseInterval());
+        return interval;
     }
 
-    private Interval parseInterval() {
-        int seconds = length.isPresent() ? ReadingRows.parseIntervalSeconds(length) : measureSeconds();
+    private List<Instant> parseStarts(int seconds) {
         if (start.isPresent()) {
-            return new Interval(parseBound(start).occurrences(), seconds);
+            return parseBound(start).occurrences();
         }
         // At a clock change, some systems write an end in the old time, and others in the new.
         Bound bound = parseBound(end);
-        return new Interval(
-                Stream.concat(
-                                bound.occurrences().stream().map(time -> time.minusSeconds(seconds)),
-                                bound.isLocal()
-                                        ? listOccurrences(bound.clockTime().minusSeconds(seconds)).stream()
-                                        : Stream.empty())
-                        .distinct()
-                        .sorted()
-                        .toList(),
-                seconds);
+        return Stream.concat(
+                        bound.occurrences().stream().map(time -> time.minusSeconds(seconds)),
+                        bound.isLocal()
+                                ? listOccurrences(bound.clockTime().minusSeconds(seconds)).stream()
+                                : Stream.empty())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private int measureSeconds() {
@@ -158,7 +198,7 @@ final class LongCsvParser {
         return Ints.saturatedCast(seconds + ((seconds + 60) % 300 == 0 ? 60 : (seconds + 1) % 300 == 0 ? 1 : 0));
     }
 
-    private Bound parseBound(CsvReader.Column column) {
+    private Bound parseBound(Column column) {
         return column.parseText(time -> {
             boolean isTimeOfDay = date.isPresent() && time.indexOf(':') <= 2;
             String text = isTimeOfDay ? date.getText() + " " + time : time;

@@ -1,6 +1,7 @@
 package io.gridshed.client.readings;
 
 import com.google.common.base.CharMatcher;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.premises.Channel;
 import io.gridshed.core.premises.SeriesValues;
@@ -11,8 +12,8 @@ import java.io.IOException;
 final class MeterColumns {
     static final String KEY_COLUMN = String.join(" or ", MeterValueSink.KEY_COLUMNS);
 
-    private final CsvReader.Column key;
-    private final CsvReader.Column revision;
+    private final Column key;
+    private final Column revision;
     private final MeterValueSink sink;
 
     MeterColumns(CsvReader reader, MeterValueSink sink) {

@@ -59,10 +59,10 @@ public enum ReadingFormat {
                 "expected_row_count applies only to the formats csv and wide");
         switch (this) {
             case CSV -> {
-                return new LongCsvParser(source, sink).readRows();
+                return LongCsvParser.parseFile(source, sink);
             }
             case WIDE -> {
-                return new WideCsvParser(source, sink).readRows();
+                return WideCsvParser.parseFile(source, sink);
             }
             case ESPI -> new EspiParser(source, sink).readFeed();
             case CMEP -> new CmepParser(source, sink).readRecords();

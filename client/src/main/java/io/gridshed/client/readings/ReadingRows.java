@@ -2,8 +2,8 @@ package io.gridshed.client.readings;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
-import io.gridshed.client.csv.CsvReader.Column;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.csv.Unit;
 import io.gridshed.protocol.message.Limits;

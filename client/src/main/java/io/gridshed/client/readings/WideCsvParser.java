@@ -1,6 +1,7 @@
 package io.gridshed.client.readings;
 
 import com.google.common.base.Ascii;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.Timestamps;
 import io.gridshed.client.csv.Unit;
@@ -34,8 +35,8 @@ final class WideCsvParser {
     private final MeterValueSink sink;
     private final MeterColumns series;
     private final EnergyColumns energy;
-    private final CsvReader.Column date;
-    private final List<CsvReader.Column> cells = new ArrayList<>();
+    private final Column date;
+    private final List<Column> cells = new ArrayList<>();
     /** By cell, its interval's index in a day of 24 hours. An index occurs twice if the header repeats an hour. */
     private final IntList clockIndexes = new IntArrayList();
 
@@ -43,9 +44,9 @@ final class WideCsvParser {
     private final boolean isNumbered;
     private @Nullable Unit namedUnit;
 
-    WideCsvParser(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
+    private WideCsvParser(CsvReader reader, MeterValueSink sink) {
+        this.reader = reader;
         this.sink = sink;
-        reader = source.openReader(List.of(MeterColumns.KEY_COLUMN, "date"));
         series = new MeterColumns(reader, sink);
         energy = new EnergyColumns(reader);
         date = reader.getColumn("date");
@@ -63,7 +64,15 @@ final class WideCsvParser {
     }
 
     /** Returns the ignored columns. */
-    List<String> readRows() throws IOException {
+    static List<String> parseFile(ReadingFormat.Source source, MeterValueSink sink) throws IOException {
+        CsvReader file = source.openReader(List.of(MeterColumns.KEY_COLUMN, "date"));
+        // The constructor checks the header, and marks the columns that it uses.
+        var _ = new WideCsvParser(file, sink);
+        ValueBlock.parseFile(file, (rows, block) -> new WideCsvParser(rows, block).readRows(), sink);
+        return file.getIgnoredColumns();
+    }
+
+    private void readRows() throws IOException {
         while (reader.nextRow()) {
             ReadingRows.Quality quality = energy.readQuality();
             if (quality == null) {
@@ -72,13 +81,12 @@ final class WideCsvParser {
                 addRow(MeterColumns.toStatusQuality(quality));
             }
         }
-        return reader.getIgnoredColumns();
     }
 
     /** Returns each interval column's number, or its time in seconds of the day. */
     private IntList readLabels() {
         IntList labels = new IntArrayList();
-        for (CsvReader.Column column : reader.listUndeclaredColumns()) {
+        for (Column column : reader.listUndeclaredColumns()) {
             Matcher name = INTERVAL_NAME.matcher(column.getName());
             if (!name.matches()) {
                 continue;
@@ -130,7 +138,7 @@ final class WideCsvParser {
         long dayStartSeconds = dayStart.toEpochSecond();
         series.selectSeries(energy.readFlow());
         for (int index = 0; index < (isSequential ? intervalCount : cells.size()); index++) {
-            CsvReader.Column cell = cells.get(index);
+            Column cell = cells.get(index);
             boolean isMissing =
                     quality == ValueStatus.MISSING || cell.getRawText().isEmpty();
             double wattHours = isMissing ? 0 : cell.getQuantity(unit, Unit.WH) * multiplier;

@@ -1,4 +1,4 @@
-# What the columns and values of a user's file mean. docs/files.md has the same table, and KnownColumnsTest compares the two.
+# What the columns and values of a user's file mean. KnownColumnsTest compares this with docs/reference/files.md.
 meanings:
   device_id: {similar_words: [device id]}
   region: {}

@@ -284,8 +284,8 @@ class CsvReaderTest {
         List<String> rows = new ArrayList<>();
         try (CsvReader reader = CsvReader.openReader(
                 new ByteArrayInputStream(bytes), "f.csv", COLUMNS, ColumnMapping.EMPTY, rowCount)) {
-            CsvReader.Column deviceId = reader.getColumn("device_id");
-            CsvReader.Column ratedKw = reader.getColumn("rated_kw");
+            Column deviceId = reader.getColumn("device_id");
+            Column ratedKw = reader.getColumn("rated_kw");
             while (reader.nextRow()) {
                 rows.add(deviceId.getText() + "=" + ratedKw.getDouble());
             }

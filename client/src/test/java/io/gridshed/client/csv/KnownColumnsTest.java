@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownColumnsTest {
-    private static final Path DOCUMENT = Path.of("../docs/files.md");
+    private static final Path DOCUMENT = Path.of("../docs/reference/files.md");
 
     @Test
     void documentsEveryNameValueAndWordOfTheTable() throws IOException {

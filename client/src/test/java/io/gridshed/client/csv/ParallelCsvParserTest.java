@@ -93,8 +93,8 @@ class ParallelCsvParserTest {
     }
 
     private static List<String> describeRows(CsvReader reader) throws IOException {
-        CsvReader.Column name = reader.getColumn("name");
-        CsvReader.Column value = reader.getColumn("value");
+        Column name = reader.getColumn("name");
+        Column value = reader.getColumn("value");
         List<String> rows = new ArrayList<>();
         try {
             while (reader.nextRow()) {

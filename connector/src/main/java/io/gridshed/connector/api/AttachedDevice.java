@@ -13,7 +13,7 @@ public interface AttachedDevice {
     /**
      * Returns what may be written to the equipment now. Call it at the socket write, and never queue its result.
      *
-     * <p>It is empty before the first read barrier, and for a curtailment that may be past its {@code deliver_by}. The
+     * <p>It is empty before the first read barrier, and for a curtailment whose send window has ended. The
      * link then reads the state again, and calls the listener. A removed device has a release.
      */
     Optional<Directive> findDirective();

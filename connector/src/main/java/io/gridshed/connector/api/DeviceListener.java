@@ -13,4 +13,10 @@ public interface DeviceListener {
      * revoked, or it was attached again. End any curtailment, and close the equipment's connection.
      */
     void handleRemoval(AttachedDevice device);
+
+    /**
+     * Reports that this process is cut off from its cell, while another is not. Close the equipment's connection, and leave its
+     * curtailment as it is. An adapter that subscribes to enrollments has no such connection, and is not called.
+     */
+    default void handleHandover(AttachedDevice device) {}
 }

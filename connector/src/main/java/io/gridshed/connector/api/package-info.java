@@ -1,4 +1,4 @@
-/** What an adapter implements, and what it calls. See docs/connectors.md. */
+/** What an adapter implements, and what it calls. See docs/reference/connectors.md. */
 @NullMarked
 package io.gridshed.connector.api;
 

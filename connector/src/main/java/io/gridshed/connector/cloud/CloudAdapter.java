@@ -1,15 +1,14 @@
 package io.gridshed.connector.cloud;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.gridshed.client.config.ConnectorConfig;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
+import io.gridshed.connector.api.AdapterSettings;
 import io.gridshed.connector.cloud.VendorApi.QuotaException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,13 +35,15 @@ public final class CloudAdapter implements Adapter {
         }
 
         @Override
+        public void checkSettings(String connectorName, JsonNode settings) {
+            var _ = AdapterSettings.parseSettings(connectorName, settings, CloudSettings.class);
+        }
+
+        @Override
         public Adapter startAdapter(AdapterContext context) throws IOException {
-            try {
-                return new CloudAdapter(context, Mappers.JSON.treeToValue(context.settings(), CloudSettings.class));
-            } catch (JsonProcessingException e) {
-                throw new InvalidInputException(
-                        "connector %s: settings: %s".formatted(context.connectorName(), Mappers.describeError(e)), e);
-            }
+            return new CloudAdapter(
+                    context,
+                    AdapterSettings.parseSettings(context.connectorName(), context.settings(), CloudSettings.class));
         }
     }
 

@@ -23,7 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** The batch API of docs/vendor-clouds.md, over HTTP with a bearer token. Thread-safe. */
+/** The batch API of docs/reference/vendor-clouds.md, over HTTP with a bearer token. Thread-safe. */
 public final class HttpVendorApi implements VendorApi, AutoCloseable {
     public static final String COMMANDS_PATH = "/v1/commands";
     public static final String CHANGES_PATH = "/v1/device-changes";

@@ -189,9 +189,9 @@ final class UsageCollector {
                 .storeReadings(readings.stream()
                         .filter(reading -> reading.intervalStartMillis() >= cursor.storedUntilMillis)
                         .toList())
-                .thenCompose(_ -> cursor.attachment.mergeRegisters(RegisterSet.fromCompletePeriod(
-                        new MeterRegister(cursor.storedUntilMillis, 0, /* isInterpolated= */ true),
-                        new MeterRegister(endMillis, 0, /* isInterpolated= */ true))))
+                .thenCompose(_ -> cursor.attachment.mergeRegisters(RegisterSet.fromCompletePeriod(List.of(
+                        new MeterRegister(cursor.storedUntilMillis, 0, /* isInterpolated= */ false),
+                        new MeterRegister(endMillis, 0, /* isInterpolated= */ false)))))
                 .thenRun(() -> cursor.storedUntilMillis = endMillis);
     }
 

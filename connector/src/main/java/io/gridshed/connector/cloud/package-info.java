@@ -1,4 +1,4 @@
-/** The adapter for a vendor's batch API. See docs/vendor-clouds.md. */
+/** The adapter for a vendor's batch API. See docs/reference/vendor-clouds.md. */
 @NullMarked
 package io.gridshed.connector.cloud;
 

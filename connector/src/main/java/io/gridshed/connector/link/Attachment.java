@@ -18,6 +18,9 @@ import java.util.function.UnaryOperator;
  * otherwise, only the link's thread calls it.
  */
 abstract class Attachment {
+    /** How long after the node's send window a curtailment may be in transit through this process. */
+    static final int MAX_TRANSIT_MILLIS = 500;
+
     private static final int KEEPALIVE_MILLIS = 25_000;
 
     /** Paces the syncs of a device that one region has released and the next has yet to adopt. */
@@ -51,6 +54,9 @@ abstract class Attachment {
 
     /** @param isRefused whether the cell no longer accepts the device's credentials from this connector */
     abstract void handleRemoval(boolean isRefused);
+
+    /** Called while this process is cut off from the device's cell, and another process serves it. */
+    void requestHandover() {}
 
     /** Any thread may call this. */
     final CellClient getCell() {

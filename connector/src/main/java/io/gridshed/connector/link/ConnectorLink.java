@@ -33,6 +33,7 @@ public final class ConnectorLink implements CellLink {
     private final LinkContext context;
     private final CellClient homeCell;
     private final EnrollmentPoller enrollments;
+    private final CutOffDetector cutOffDetector;
     private volatile boolean hasSubscriber;
     private volatile int attachedDeviceCount;
     private long nextScanMillis = Long.MIN_VALUE;
@@ -41,6 +42,7 @@ public final class ConnectorLink implements CellLink {
             ClusterConfig config,
             String region,
             LinkTransport transport,
+            ProcessProbe probe,
             TimeSource timeSource,
             MeterRegistry metrics) {
         context = new LinkContext(
@@ -54,6 +56,7 @@ public final class ConnectorLink implements CellLink {
         homeCell = new CellClient(region, ConnectorHub.listCellNodes(config.nodes()), context);
         context.cells().put(region, homeCell);
         enrollments = new EnrollmentPoller(homeCell, context);
+        cutOffDetector = new CutOffDetector(probe);
     }
 
     public void runOnce() {
@@ -63,6 +66,9 @@ public final class ConnectorLink implements CellLink {
             nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
             attachedDeviceCount = context.attachments().size();
             context.attachments().values().forEach(attachment -> attachment.advanceTime(nowMillis));
+            if (cutOffDetector.detectCutOff(getServingNodeCount() > 0, nowMillis)) {
+                context.attachments().values().forEach(Attachment::requestHandover);
+            }
         }
         enrollments.advanceTime(nowMillis);
         context.cells().values().forEach(cell -> cell.runOnce(nowMillis));

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Acts as the device for equipment that does not follow the device protocol. Any thread may call its public methods. */
 final class EquipmentAttachment extends Attachment implements AttachedDevice {
-    /** How long after the end of its send window a curtailment may be written. It stays within {@code deliver_by}. */
+    /**
+     * How long after the end of its send window a vendor may be sent a curtailment, and any equipment a shortening. It stays within
+     * {@code deliver_by}.
+     */
     static final long SEND_TIMEOUT_MILLIS = 8000;
 
     private static final int PRESENCE_TIMEOUT_SECONDS = 60;
@@ -81,9 +84,7 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         if (present != null
                 && present.directive().isCurtailment()
                 && context.thread().getNowMillis() >= present.sendDeadlineMillis()) {
-            if (isRefreshPending.compareAndSet(false, true)) {
-                context.thread().submitTask(this::refreshForListener);
-            }
+            requestRefresh();
             return Optional.empty();
         }
         return Optional.ofNullable(present).map(DirectiveState::directive);
@@ -172,6 +173,9 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         DirectiveState present = state;
         if (present != null && present.directive().isCurtailment()) {
             publishState(present);
+            if (isListenerWaiting) {
+                requestRefresh();
+            }
         }
     }
 
@@ -237,16 +241,28 @@ final class EquipmentAttachment extends Attachment implements AttachedDevice {
         removalListener.run();
     }
 
-    private void refreshForListener() {
-        isListenerWaiting = true;
-        var _ = refreshDirective().whenComplete((_, _) -> isRefreshPending.set(false));
+    @Override
+    void requestHandover() {
+        if (hasConnection) {
+            context.thread().submitTask(() -> listener.handleHandover(this));
+        }
+    }
+
+    private void requestRefresh() {
+        if (isRefreshPending.compareAndSet(false, true)) {
+            context.thread().submitTask(() -> {
+                isListenerWaiting = true;
+                var _ = refreshDirective().whenComplete((_, _) -> isRefreshPending.set(false));
+            });
+        }
     }
 
     private void applyCommand(LinkCommand command, long windowEndMillis) {
+        long timeoutMillis = hasConnection && !command.hasReleaseAtMs() ? MAX_TRANSIT_MILLIS : SEND_TIMEOUT_MILLIS;
         publishState(DirectiveState.applyState(
                 state,
                 LinkCommands.decodeCommand(command).state(),
-                windowEndMillis + SEND_TIMEOUT_MILLIS,
+                windowEndMillis + timeoutMillis,
                 findRunningDirective()));
     }
 

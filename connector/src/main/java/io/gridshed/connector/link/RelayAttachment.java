@@ -28,9 +28,6 @@ final class RelayAttachment extends Attachment {
     /** Repeating a sync for longer would only add to an overload, since the device repeats it too. */
     private static final int MAX_SYNC_RETRY_MILLIS = 1500;
 
-    /** How long after the node's send window a command may be in transit through this process. */
-    private static final int MAX_TRANSIT_MILLIS = 500;
-
     /** Leaves the MQTT thread time to write a reply. */
     private static final int MIN_WRITE_MARGIN_MILLIS = 20;
 

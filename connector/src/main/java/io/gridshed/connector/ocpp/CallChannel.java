@@ -17,6 +17,7 @@ final class CallChannel {
     private final SessionRuntime runtime;
     private @Nullable OutstandingCall outstanding;
     private long callCount;
+    private long lastRoundTripMillis;
 
     CallChannel(SessionRuntime runtime) {
         this.runtime = runtime;
@@ -28,6 +29,12 @@ final class CallChannel {
 
     boolean hasTimedOut() {
         return outstanding != null && runtime.getMonotonicMillis() - outstanding.sentMillis() >= TIMEOUT_MILLIS;
+    }
+
+    /** Returns the duration of the last call, or that of the outstanding one if it is longer already. */
+    long getRoundTripMillis() {
+        return Math.max(
+                lastRoundTripMillis, outstanding == null ? 0 : runtime.getMonotonicMillis() - outstanding.sentMillis());
     }
 
     void sendCall(OcppRequest request, Consumer<JsonNode> resultHandler) {
@@ -47,6 +54,7 @@ final class CallChannel {
         OutstandingCall call = outstanding;
         if (call != null && call.messageId().equals(messageId)) {
             outstanding = null;
+            lastRoundTripMillis = runtime.getMonotonicMillis() - call.sentMillis();
             call.resultHandler().accept(payload);
         }
     }

@@ -53,7 +53,8 @@ public final class ChargerClock {
         }
     }
 
-    SampleTiming recordTimestamp(long timestampMillis, TimeBounds arrival) {
+    /** @param roundTripMillis of the connection. That much of a sample's age is no evidence of a slow clock. */
+    SampleTiming recordTimestamp(long timestampMillis, TimeBounds arrival, long roundTripMillis) {
         long ageMillis = arrival.upperMillis() - timestampMillis;
         boolean isImpossible = timestampMillis == 0 || timestampMillis > arrival.lowerMillis() + TOLERANCE_MILLIS;
         if (!isImpossible && ageMillis <= TOLERANCE_MILLIS) {
@@ -67,7 +68,9 @@ public final class ChargerClock {
             return SampleTiming.INVALID;
         }
         // The ages in a queue vary, whereas those of a slow clock are constant.
-        if (equalAgeCount == 0 || Math.abs(ageMillis - equalAgeMillis) > MAX_AGE_JITTER_MILLIS) {
+        if (equalAgeCount == 0
+                || ageMillis - roundTripMillis <= TOLERANCE_MILLIS
+                || Math.abs(ageMillis - equalAgeMillis) > MAX_AGE_JITTER_MILLIS) {
             equalAgeCount = 0;
             equalAgeMillis = ageMillis;
             equalAgeSinceMillis = timestampMillis;

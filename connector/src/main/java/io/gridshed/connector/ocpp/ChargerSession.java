@@ -72,6 +72,14 @@ public final class ChargerSession {
                     advanceSession();
                 });
             }
+
+            @Override
+            public void handleHandover(AttachedDevice attached) {
+                runtime.execute(() -> {
+                    recordProblem("handover");
+                    closeSession();
+                });
+            }
         });
         reconciler = new ProfileReconciler(context, dialect, device, calls, setup, clock, curtailments);
         readings = new ReadingRecorder(context, device, runtime, curtailments, this::advanceSession);
@@ -171,7 +179,8 @@ public final class ChargerSession {
         }
         boolean hasBoundary = false;
         for (MeterSample sample : report.samples()) {
-            ChargerClock.SampleTiming timing = clock.recordTimestamp(sample.timeMillis(), context.getRegionTime());
+            ChargerClock.SampleTiming timing =
+                    clock.recordTimestamp(sample.timeMillis(), context.getRegionTime(), calls.getRoundTripMillis());
             if (timing == ChargerClock.SampleTiming.INVALID) {
                 recordProblem("wrong_clock");
                 continue;

@@ -70,6 +70,7 @@ final class Ocpp16Dialect implements OcppDialect {
                 createChange("ClockAlignedDataInterval", readingIntervalSeconds),
                 createChange("MeterValuesSampledData", SAMPLED_MEASURANDS),
                 createChange("MeterValueSampleInterval", SAMPLE_INTERVAL_SECONDS),
+                createChange("WebSocketPingInterval", PING_INTERVAL_SECONDS),
                 createChange("LocalAuthorizeOffline", true),
                 createChange("AllowOfflineTxForUnknownId", true));
     }

@@ -76,6 +76,7 @@ final class Ocpp201Dialect implements OcppDialect {
                 createChange("AlignedDataCtrlr", "Interval", readingIntervalSeconds),
                 createChange("SampledDataCtrlr", "TxUpdatedMeasurands", SAMPLED_MEASURANDS),
                 createChange("SampledDataCtrlr", "TxUpdatedInterval", SAMPLE_INTERVAL_SECONDS),
+                createChange("OCPPCommCtrlr", "WebSocketPingInterval", PING_INTERVAL_SECONDS),
                 createChange("AuthCtrlr", "LocalAuthorizeOffline", true),
                 createChange("AuthCtrlr", "OfflineTxForUnknownIdEnabled", true));
     }

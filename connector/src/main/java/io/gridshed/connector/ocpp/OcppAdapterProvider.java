@@ -1,11 +1,10 @@
 package io.gridshed.connector.ocpp;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import io.gridshed.client.format.InvalidInputException;
-import io.gridshed.client.format.Mappers;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
+import io.gridshed.connector.api.AdapterSettings;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -17,6 +16,11 @@ public final class OcppAdapterProvider implements AdapterProvider {
     }
 
     @Override
+    public void checkSettings(String connectorName, JsonNode settings) {
+        var _ = AdapterSettings.parseSettings(connectorName, settings, OcppSettings.class);
+    }
+
+    @Override
     public Adapter startAdapter(AdapterContext context) throws IOException {
         SslContext tlsContext = SslContextBuilder.forServer(
                         context.files().certificateFile().toFile(),
@@ -25,17 +29,11 @@ public final class OcppAdapterProvider implements AdapterProvider {
                 .build();
         return new OcppServer(
                 new OcppContext(
-                        context.link(), parseSettings(context), context.readingIntervalSeconds(), context.metrics()),
+                        context.link(),
+                        AdapterSettings.parseSettings(context.connectorName(), context.settings(), OcppSettings.class),
+                        context.readingIntervalSeconds(),
+                        context.metrics()),
                 context.bindAddress(),
                 tlsContext);
-    }
-
-    private static OcppSettings parseSettings(AdapterContext context) {
-        try {
-            return Mappers.YAML.treeToValue(context.settings(), OcppSettings.class);
-        } catch (JsonProcessingException e) {
-            throw new InvalidInputException(
-                    "Invalid settings of connector=" + context.connectorName() + ": " + Mappers.describeError(e));
-        }
     }
 }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 interface OcppDialect {
     int HEARTBEAT_INTERVAL_SECONDS = 300;
     int SAMPLE_INTERVAL_SECONDS = 20;
+
+    /** Only the charger can detect a paused process, by a ping without an answer. */
+    int PING_INTERVAL_SECONDS = 15;
+
     String SAMPLED_MEASURANDS = MeterSample.ENERGY_MEASURAND + "," + MeterSample.POWER_MEASURAND;
 
     OcppRequest createSetProfile(ChargingProfile profile, RateUnit unit, OcppSettings settings, long nowMillis);

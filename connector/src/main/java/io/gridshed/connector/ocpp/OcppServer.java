@@ -1,8 +1,11 @@
 package io.gridshed.connector.ocpp;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.gridshed.connector.api.Adapter;
+import io.gridshed.gateway.socket.HandshakeQueue;
 import io.gridshed.server.node.ConnectionBudget;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,9 +20,11 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The port to which chargers connect: WebSockets over TLS, with a password for each charger (security profile 2). */
@@ -43,10 +48,11 @@ final class OcppServer implements Adapter {
                 var _ = channel.close();
             });
 
+    private final Map<EventExecutor, HandshakeQueue> handshakeQueues = Maps.toMap(eventLoops, HandshakeQueue::new);
     private final int port;
 
     OcppServer(OcppContext context, InetSocketAddress address, SslContext tlsContext) throws IOException {
-        ChannelFuture binding = new ServerBootstrap()
+        ChannelFuture binding = HandshakeQueue.createBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
@@ -56,13 +62,16 @@ final class OcppServer implements Adapter {
                     protected void initChannel(Channel channel) {
                         budget.addConnection(channel);
                         var _ = channel.closeFuture().addListener(_ -> budget.removeConnection(channel));
-                        channel.pipeline()
-                                .addLast(
-                                        new FirstReadHandler(),
-                                        tlsContext.newHandler(channel.alloc()),
-                                        new HttpServerCodec(),
-                                        new HttpObjectAggregator(/* maxContentLength= */ 0),
-                                        new UpgradeHandler(context, budget));
+                        requireNonNull(handshakeQueues.get(channel.eventLoop()))
+                                .addConnection(
+                                        channel,
+                                        () -> channel.pipeline()
+                                                .addLast(
+                                                        new FirstReadHandler(),
+                                                        tlsContext.newHandler(channel.alloc()),
+                                                        new HttpServerCodec(),
+                                                        new HttpObjectAggregator(/* maxContentLength= */ 0),
+                                                        new UpgradeHandler(context, budget)));
                     }
                 })
                 .bind(address)

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Turns a charger's samples into interval readings, in three steps: it stores registers, then the differences of adjacent
- * stored registers, and then marks their period as complete. The cell keeps the first register of a boundary, so every
- * process derives the same readings, and finishes the steps of one that has crashed.
+ * stored registers, and then marks their period as complete. The cell decides each boundary's register, so every
+ * process derives the same readings, and finishes the steps of one that has crashed, or of a period whose estimates were replaced.
  */
 final class ReadingRecorder {
     private static final long MAX_ALIGNMENT_ERROR_MILLIS = 3000;
@@ -100,7 +100,7 @@ final class ReadingRecorder {
             return;
         }
         if (!incompleteRun.isEmpty()) {
-            var period = RegisterSet.fromCompletePeriod(incompleteRun.getFirst(), incompleteRun.getLast());
+            var period = RegisterSet.fromCompletePeriod(incompleteRun);
             awaitResponse(
                     device.storeReadings(createReadings(incompleteRun)).thenCompose(_ -> device.mergeRegisters(period)),
                     this::setStoredRegisters);

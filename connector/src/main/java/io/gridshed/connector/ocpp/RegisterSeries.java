@@ -40,7 +40,14 @@ final class RegisterSeries {
     void setStoredRegisters(RegisterSet registers) {
         stored = registers;
         wattHoursByTime.keySet().removeIf(stored::isCompleteAt);
-        stored.listRegisters()
+        if (stored.listRegisters().size() == RegisterSet.MAX_REGISTER_COUNT) {
+            // The cell would drop an older estimate.
+            wattHoursByTime
+                    .headMap(stored.listRegisters().getFirst().boundaryMillis())
+                    .clear();
+        }
+        stored.listRegisters().stream()
+                .filter(register -> !stored.isInterior(register.boundaryMillis()))
                 .forEach(register -> wattHoursByTime.put(register.boundaryMillis(), register.energyWattHours()));
     }
 

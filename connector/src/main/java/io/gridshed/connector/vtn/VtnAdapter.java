@@ -1,11 +1,11 @@
 package io.gridshed.connector.vtn;
 
-import static io.gridshed.client.operator.Checks.checkInput;
-
+import com.fasterxml.jackson.databind.JsonNode;
 import io.gridshed.client.config.KeyFiles;
 import io.gridshed.connector.api.Adapter;
 import io.gridshed.connector.api.AdapterContext;
 import io.gridshed.connector.api.AdapterProvider;
+import io.gridshed.connector.api.AdapterSettings;
 import io.javalin.Javalin;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,10 +35,12 @@ public final class VtnAdapter implements Adapter {
         }
 
         @Override
+        public void checkSettings(String connectorName, JsonNode settings) {
+            AdapterSettings.checkNoSettings(connectorName, settings);
+        }
+
+        @Override
         public Adapter startAdapter(AdapterContext context) throws IOException {
-            checkInput(
-                    context.settings().isEmpty(),
-                    "connector " + context.connectorName() + ": kind=openadr_vtn has no settings");
             return new VtnAdapter(context);
         }
     }

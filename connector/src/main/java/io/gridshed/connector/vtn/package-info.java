@@ -1,4 +1,4 @@
-/** The OpenADR 3.1 server that a vendor polls. See docs/vendor-clouds.md. */
+/** The OpenADR 3.1 server that a vendor polls. See docs/reference/vendor-clouds.md. */
 @NullMarked
 package io.gridshed.connector.vtn;
 

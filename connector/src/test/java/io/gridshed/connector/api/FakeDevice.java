@@ -43,6 +43,10 @@ public final class FakeDevice implements AttachedDevice {
         listener.handleRemoval(this);
     }
 
+    public void requestHandover() {
+        listener.handleHandover(this);
+    }
+
     @Override
     public DeviceProfile getProfile() {
         return profile;

@@ -32,7 +32,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,14 +42,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link's rules, against scripted nodes in simulated time. */
-class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
+class ConnectorLinkTest implements TimeSource, LinkTransport, ProcessProbe, DeviceListener {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final DeviceProfile PROFILE =
             new DeviceProfile("charger", "north", DeviceType.EV_CHARGER, 7000, MeteringKind.METERED, 0, "", 0);
 
     private final ClusterConfig config =
             new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, 3, 0, 300).createConfig(7000);
-    private final ConnectorLink link = new ConnectorLink(config, "north", this, this, new SimpleMeterRegistry());
+    private final ConnectorLink link = new ConnectorLink(config, "north", this, this, this, new SimpleMeterRegistry());
     private final Map<NodeAddress, Consumer<NodeBatch>> controlListeners = new HashMap<>();
     private final Map<NodeAddress, LinkSync> lastSyncs = new HashMap<>();
     private final Set<NodeAddress> silentNodes = new HashSet<>();
@@ -59,6 +61,8 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
     private long nowMillis;
     private int changeCount;
     private boolean isRemoved;
+    private boolean isOtherProcessReady;
+    private boolean isHandoverRequested;
 
     @Test
     void hasNoDirectiveBeforeASyncAndThenKeepsTheHighestNumber() {
@@ -70,23 +74,52 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
         answerSyncs(createRelease(4, 0), 5000);
         pushCommand(createRelease(3, 0));
 
-        assertThat(device.findDirective().orElseThrow().sequenceNumber().index())
+        assertThat(device.findLastDirective().orElseThrow().sequenceNumber().index())
                 .isEqualTo(5);
     }
 
     @Test
     void withholdsAStaleCurtailmentUntilItIsReadAgain() {
-        answerSyncs(createCurtailment(5), 1000);
+        answerSyncs(createCurtailment(5), 600);
         assertThat(device.findDirective()).isPresent();
         syncResponse = null;
-        runFor(EquipmentAttachment.SEND_TIMEOUT_MILLIS);
+        runFor(Attachment.MAX_TRANSIT_MILLIS);
         int earlierChangeCount = changeCount;
 
         assertThat(device.findDirective()).isEmpty();
-        answerSyncs(createCurtailment(5), 1000);
+        answerSyncs(createCurtailment(5), 100);
 
         assertThat(changeCount).isGreaterThan(earlierChangeCount);
         assertThat(device.findDirective()).isPresent();
+    }
+
+    @Test
+    void repeatsALateRefreshForTheListener() {
+        answerSyncs(createCurtailment(5), 5000);
+        assertThat(device.findDirective()).isEmpty();
+        int earlierChangeCount = changeCount;
+
+        // The answer is processed after its send window.
+        link.runOnce();
+        nowMillis += 1000;
+        runFor(400);
+
+        assertThat(changeCount).isGreaterThan(earlierChangeCount);
+        assertThat(device.findDirective()).isPresent();
+    }
+
+    @Test
+    void withholdsACurtailmentThatWasPushedDuringAPause() {
+        answerSyncs(createRelease(4, 0), 1000);
+        syncResponse = null;
+        LinkCommand.Builder curtailment = createCurtailment(5).setWriteByMs(nowMillis + 200);
+        nowMillis += 700;
+
+        deliverPush(curtailment);
+        link.runOnce();
+
+        assertThat(device.findLastDirective().orElseThrow().isCurtailment()).isTrue();
+        assertThat(device.findDirective()).isEmpty();
     }
 
     @ParameterizedTest
@@ -94,7 +127,7 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
     void letsARampOnlyShortenTheConfirmedCurtailmentOfItsEvent(
             boolean isConfirmed, String eventId, long releaseMillis, long expectedEndMillis) {
         answerSyncs(createCurtailment(5), 1000);
-        device.findDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
+        device.findLastDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
         LinkCommand.Builder release =
                 createRelease(6, START_MILLIS + releaseMillis).setEventId(eventId);
 
@@ -119,7 +152,7 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
     @ValueSource(booleans = {false, true})
     void onlyContinuesACurtailmentAfterItsStartBy(boolean isConfirmed) {
         answerSyncs(createCurtailment(5).setStartByMs(START_MILLIS + 20_000), 1000);
-        device.findDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
+        device.findLastDirective().filter(_ -> isConfirmed).ifPresent(device::confirmDirective);
 
         runFor(60_000);
 
@@ -165,6 +198,30 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
 
         assertThat(isRemoved).isTrue();
         assertThat(device.findDirective().orElseThrow().isCurtailment()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,true,10000,true", "3,true,4000,false", "3,false,60000,false", "2,true,60000,false"})
+    void requestsAHandoverOnlyIfAnotherProcessReachesTheCell(
+            int silentNodeCount, boolean isOtherReady, int durationMillis, boolean isExpected) {
+        answerSyncs(createCurtailment(5), 1000);
+        isOtherProcessReady = isOtherReady;
+
+        IntStream.range(0, silentNodeCount).mapToObj(this::getRankedNode).forEach(silentNodes::add);
+        runFor(durationMillis);
+
+        assertThat(isHandoverRequested).isEqualTo(isExpected);
+        assertThat(device.findLastDirective().orElseThrow().isCurtailment()).isTrue();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isOtherProcessReady() {
+        return CompletableFuture.completedFuture(isOtherProcessReady);
+    }
+
+    @Override
+    public void handleHandover(AttachedDevice attached) {
+        isHandoverRequested = true;
     }
 
     @Override
@@ -247,14 +304,18 @@ class ConnectorLinkTest implements TimeSource, LinkTransport, DeviceListener {
     }
 
     private void pushCommand(LinkCommand.Builder command) {
+        deliverPush(command.setWriteByMs(nowMillis + 200));
+        runFor(100);
+    }
+
+    private void deliverPush(LinkCommand.Builder command) {
         controlListeners
                 .get(getRankedNode(0))
                 .accept(createBatch()
                         .addResponses(DeviceResponse.newBuilder()
                                 .setDeviceId(PROFILE.deviceId())
-                                .setPush(command.setWriteByMs(nowMillis + 200)))
+                                .setPush(command))
                         .build());
-        runFor(100);
     }
 
     private void runFor(long durationMillis) {

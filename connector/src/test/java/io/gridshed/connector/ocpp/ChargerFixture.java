@@ -84,6 +84,8 @@ final class ChargerFixture {
         }
     }
 
+    private record DelayedText(long dueMillis, Runnable delivery) {}
+
     final class TestCharger implements ChargerPlatform {
         final FakeDevice device;
         final SimulatedCharger firmware;
@@ -93,6 +95,11 @@ final class ChargerFixture {
 
         /** Whether messages are lost in both directions, without a close. */
         boolean isLinkDown;
+
+        /** How long the session takes to read each of the charger's messages, as in an overloaded process. */
+        int uplinkDelaySeconds;
+
+        private final ArrayDeque<DelayedText> delayedTexts = new ArrayDeque<>();
 
         Connection connection;
         private StoredProfile limit;
@@ -106,7 +113,7 @@ final class ChargerFixture {
             closeConnection();
             isLinkDown = false;
             connection = new Connection();
-            firmware.openConnection();
+            firmware.openConnection(nowMillis);
         }
 
         void closeConnection() {
@@ -170,7 +177,14 @@ final class ChargerFixture {
         @Override
         public void sendText(String text) {
             Connection current = connection;
-            current.transmitMessage(() -> current.session.receiveText(text));
+            Runnable delivery = () -> current.transmitMessage(() -> current.session.receiveText(text));
+            delayedTexts.add(new DelayedText(nowMillis + 1000L * uplinkDelaySeconds, delivery));
+            deliverDueTexts();
+        }
+
+        @Override
+        public void sendPing() {
+            connection.transmitMessage(() -> firmware.receivePong(nowMillis));
         }
 
         private Directive sendDirective(Directive directive) {
@@ -179,7 +193,14 @@ final class ChargerFixture {
             return directive;
         }
 
+        private void deliverDueTexts() {
+            while (!delayedTexts.isEmpty() && delayedTexts.element().dueMillis() <= nowMillis) {
+                delayedTexts.remove().delivery().run();
+            }
+        }
+
         private void advanceSecond() {
+            deliverDueTexts();
             energyJoules += readPowerWatts();
             firmware.advanceTime(nowMillis);
             if (connection != null) {

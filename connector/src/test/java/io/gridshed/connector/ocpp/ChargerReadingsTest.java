@@ -85,6 +85,29 @@ class ChargerReadingsTest {
     }
 
     @Test
+    void storesEachEstimateOnceAfterTheOldestRegistersAreDropped() {
+        TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_ALIGNED_SAMPLES);
+        int intervalCount = RegisterSet.MAX_REGISTER_COUNT + 10;
+
+        fixture.advanceSeconds(300 * (intervalCount + 1) + 60);
+
+        assertThat(charger.device.readings)
+                .extracting(Reading::intervalStartMillis)
+                .hasSize(intervalCount)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void storesTheAlignedSamplesOfAConnectionWithAConstantDelay() {
+        TestCharger charger = fixture.connectCharger();
+        charger.uplinkDelaySeconds = 12;
+
+        fixture.advanceSeconds(3 * 300 + 60);
+
+        assertThat(charger.device.readings).extracting(Reading::energyWattHours).containsExactly(600, 600);
+    }
+
+    @Test
     void continuesFromTheRegisterThatAnotherProcessInterpolated() {
         TestCharger charger = fixture.connectCharger(ChargerQuirk.NO_ALIGNED_SAMPLES);
         fixture.advanceSeconds(290);

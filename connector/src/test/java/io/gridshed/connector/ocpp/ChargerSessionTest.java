@@ -166,6 +166,30 @@ class ChargerSessionTest {
     }
 
     @Test
+    void keepsTheProfileAtAHandover() {
+        TestCharger charger = fixture.connectCharger();
+        charger.sendCurtailment(0, 600);
+
+        charger.device.requestHandover();
+        fixture.advanceSeconds(1);
+
+        assertThat(charger.firmware.isConnected()).isFalse();
+        assertThat(charger.readPowerWatts()).isZero();
+    }
+
+    @Test
+    void configuresTheChargerToLeaveASilentProcess() {
+        TestCharger charger = fixture.connectCharger();
+        fixture.advanceSeconds(60);
+        assertThat(charger.firmware.isConnected()).isTrue();
+
+        charger.isLinkDown = true;
+        fixture.advanceSeconds(30);
+
+        assertThat(charger.firmware.isConnected()).isFalse();
+    }
+
+    @Test
     void clearsTheProfileOfARemovedDevice() {
         TestCharger charger = fixture.connectCharger();
         charger.sendCurtailment(0, 600);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.gridshed.connector.api.FakeCellLink;
 import io.gridshed.connector.api.FakeDevice;
+import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.Reading;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,36 @@ class SampleOrderTest {
         assertThat(wattHours.stream().mapToLong(Integer::longValue).sum()).isEqualTo(wattHoursBySecond[END_SECOND]);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void replacesEstimatesOnceTheirAlignedSamplesHaveArrived(int seed) {
+        Random random = simulateMeter(seed);
+        List<Sample> lateSamples = new ArrayList<>();
+        for (int second = 0; second <= END_SECOND; second += INTERVAL_SECONDS) {
+            if (second % (3 * INTERVAL_SECONDS) == 0 || random.nextInt(4) == 0) {
+                samples.add(new Sample(second, "Sample.Clock"));
+            } else {
+                samples.add(new Sample(second + random.nextInt(-100, 100), "Sample.Periodic"));
+                lateSamples.add(new Sample(second, "Sample.Clock"));
+            }
+        }
+        deliverSamples(random);
+        Collections.shuffle(lateSamples, random);
+
+        for (Sample late : lateSamples) {
+            samples.clear();
+            samples.add(late);
+            deliverSamples(random);
+            assertThat(listStoredWattHours().stream()
+                            .mapToLong(Integer::longValue)
+                            .sum())
+                    .isEqualTo(wattHoursBySecond[END_SECOND]);
+        }
+
+        assertExactReadings();
+        assertThat(device.registers.listRegisters()).hasSize(2);
+    }
+
     private Random simulateMeter(int seed) {
         var random = new Random(seed);
         int wattHoursPerSecond = 2;
@@ -128,15 +160,24 @@ class SampleOrderTest {
                         .toList());
     }
 
-    /** Fails if an interval was stored with two values. */
+    /** An actual reading replaces an estimate, as in a cell. Fails if an interval has two values of the kind that counts. */
     private List<Integer> listStoredWattHours() {
+        Set<Long> actualStartMillis = device.readings.stream()
+                .filter(reading -> !isEstimate(reading))
+                .map(Reading::intervalStartMillis)
+                .collect(toSet());
         return device.readings.stream()
+                .filter(reading -> !isEstimate(reading) || !actualStartMillis.contains(reading.intervalStartMillis()))
                 .collect(groupingBy(
                         Reading::intervalStartMillis, TreeMap::new, mapping(Reading::energyWattHours, toSet())))
                 .values()
                 .stream()
                 .map(Iterables::getOnlyElement)
                 .toList();
+    }
+
+    private static boolean isEstimate(Reading reading) {
+        return ReadingMarkers.isEstimate(reading.appliedSequenceNumber().index());
     }
 
     /** A connection to a new process. The charger rejects every call. */

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,22 @@ class VtnAdapterTest {
         releaseDevice(device, 3);
         assertThat(listCurtailments()).isEmpty();
         sendRequest("GET", "/events/" + event.path("id").asText(), "", 404);
+    }
+
+    @Test
+    void listsEachResourceOnceInPagesOf50() throws Exception {
+        IntStream.range(0, 60).forEach(index -> enrollDevice("paged-" + index, ""));
+
+        List<JsonNode> pages =
+                List.of(sendRequest("GET", "/resources", "", 200), sendRequest("GET", "/resources?skip=50", "", 200));
+
+        assertThat(pages.getFirst()).hasSize(50);
+        assertThat(pages.stream()
+                        .flatMap(Streams::stream)
+                        .map(resource -> resource.path("resourceName").asText()))
+                .doesNotHaveDuplicates()
+                .filteredOn(name -> name.startsWith("paged-"))
+                .hasSize(60);
     }
 
     @Test

@@ -55,6 +55,7 @@ public final class CenterState {
     private final RecordStore store;
     private final EventTable events;
     private final MeterRegistry meters;
+    private final HomeHistory homeHistory;
     private final OpenAdrTable openAdr;
     private final ApprovalTable approvals;
     private final CellTable cells = new CellTable();
@@ -94,6 +95,7 @@ public final class CenterState {
         decisions = new DecisionTable(store);
         approvals = new ApprovalTable(events, decisions);
         meters = new MeterRegistry(store);
+        homeHistory = new HomeHistory(directory, store);
         auditLog = new AuditLog(store);
         ledger = new PaymentLedger(store);
         resources = new ResourceTable(store);
@@ -105,7 +107,7 @@ public final class CenterState {
         transfers = new DeviceTransfers(directory, cells, outbox, coverage, formerRegions, decisions);
         resender = new DeviceResender(directory, cells, outbox, transfers, formerRegions);
         provisionalOwnership = new ProvisionalOwnership(directory, resender);
-        enrollment = new Enrollment(directory, outbox, coverage, transfers, formerRegions);
+        enrollment = new Enrollment(directory, homeHistory, outbox, coverage, transfers, formerRegions);
     }
 
     public EventTable getEvents() {
@@ -114,6 +116,10 @@ public final class CenterState {
 
     public MeterRegistry getMeters() {
         return meters;
+    }
+
+    public HomeHistory getHomeHistory() {
+        return homeHistory;
     }
 
     public OpenAdrTable getOpenAdr() {
@@ -211,7 +217,7 @@ public final class CenterState {
                 return decideOnce(entry.getRequest(), nowMillis).toByteArray();
             }
             case IMPORT_DEVICES -> {
-                return new ImportAttempts(decisions, enrollment)
+                return new ImportAttempts(decisions, enrollment, nowMillis)
                         .applyBatch(entry.getImportDevices())
                         .toByteArray();
             }
@@ -467,6 +473,7 @@ public final class CenterState {
         expiry.reinstateRestrictions(nowMillis);
         resender.sendAllDevices(region, nowMillis);
         restrictions.sendAllRestrictions(region);
+        cell.getUnmergedCancelsList().forEach(record -> new LocalActionMerger(this).mergeCancel(region, record));
         events.recordLostCell(region);
         if (cell.getCancelsEvents()) {
             events.closeShares(region, nowMillis);

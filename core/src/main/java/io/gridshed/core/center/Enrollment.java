@@ -29,6 +29,7 @@ final class Enrollment {
 
     private final DeviceDirectory directory;
 
+    private final HomeHistory homeHistory;
     private final Outbox outbox;
     private final RestrictionCoverage coverage;
     private final DeviceTransfers transfers;
@@ -36,11 +37,13 @@ final class Enrollment {
 
     Enrollment(
             DeviceDirectory directory,
+            HomeHistory homeHistory,
             Outbox outbox,
             RestrictionCoverage coverage,
             DeviceTransfers transfers,
             FormerRegions formerRegions) {
         this.directory = directory;
+        this.homeHistory = homeHistory;
         this.outbox = outbox;
         this.coverage = coverage;
         this.transfers = transfers;
@@ -48,7 +51,7 @@ final class Enrollment {
     }
 
     /** Skips the rows that a change since the check of the file has made invalid, and then returns a refusal that names them. */
-    Decision importDevices(DeviceBatch batch) {
+    Decision importDevices(DeviceBatch batch, long nowMillis) {
         String region = batch.getRegion();
         var enrolled = new RoaringBitmap();
         List<String> returning = new ArrayList<>();
@@ -71,6 +74,7 @@ final class Enrollment {
                 outdatedInFormerRegions.add(index);
             }
             earlierRecords.put(index, earlier);
+            homeHistory.recordHome(index, merged.getHomeId(), nowMillis);
             directory.updateAttributes(index, merged);
             if (finalRegion.isEmpty()
                     && directory.getKeyGeneration(index) / MAX_REGION_COUNT

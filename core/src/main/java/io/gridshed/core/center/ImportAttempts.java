@@ -9,7 +9,7 @@ import java.util.Optional;
  * Keeps a node that was paused during an import from committing it after another node has, which would undo the changes
  * in between. Complete attempts are stored as decisions, under keys with spaces, which no idempotency key has.
  */
-record ImportAttempts(DecisionTable decisions, Enrollment enrollment) {
+record ImportAttempts(DecisionTable decisions, Enrollment enrollment, long nowMillis) {
     /** Returns a decision with a request_id if a complete attempt supersedes that of {@code batch}. */
     Decision applyBatch(DeviceBatch batch) {
         if (batch.hasCompletion()
@@ -17,7 +17,7 @@ record ImportAttempts(DecisionTable decisions, Enrollment enrollment) {
             decisions.putRecord(batch.getCompletion());
         }
         if (!batch.hasAttempt()) {
-            return batch.hasCompletion() ? Decision.getDefaultInstance() : enrollment.importDevices(batch);
+            return batch.hasCompletion() ? Decision.getDefaultInstance() : enrollment.importDevices(batch, nowMillis);
         }
         ImportAttempt attempt = batch.getAttempt();
         String fileKey = "import " + attempt.getFileHash();
@@ -30,7 +30,7 @@ record ImportAttempts(DecisionTable decisions, Enrollment enrollment) {
             return superseding.get();
         }
         if (!batch.getCompletesAttempt()) {
-            return enrollment.importDevices(batch);
+            return enrollment.importDevices(batch, nowMillis);
         }
         Decision.Builder complete = Decision.newBuilder().setImportStartSequence(attempt.getStartSequence());
         decisions.putRecord(complete.setRequestId(fileKey).build());

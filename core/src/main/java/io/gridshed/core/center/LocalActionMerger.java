@@ -77,7 +77,8 @@ final class LocalActionMerger {
         }
     }
 
-    private void mergeCancel(String region, LocalAuditRecord record) {
+    /** Merging a cancel again changes nothing. */
+    void mergeCancel(String region, LocalAuditRecord record) {
         LocalCancel cancel = record.getAction().getCancel();
         EventTable events = center.getEvents();
         for (int index = 0; index < cancel.getEventIdsCount(); index++) {

@@ -1,12 +1,14 @@
 package io.gridshed.core.device;
 
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -120,8 +122,11 @@ public interface DeviceRegistry {
 
     DeviceRecord getDeviceRecord(int deviceIndex);
 
-    /** Returns the home, feeder and metering that the device had in the event, in either arm, or else its present ones. */
-    DeviceRecord getCurtailedRecord(String eventId, int deviceIndex);
+    /** Returns the present values of {@link EarlierRecords#selectResultFields}. */
+    DeviceRecord getResultFields(int deviceIndex);
+
+    /** Streams the replaced values of those fields, by device and then in log order. {@code endDeviceIndex} is exclusive. */
+    Stream<EarlierRecord> streamEarlierRecords(int firstDeviceIndex, int endDeviceIndex);
 
     /** Returns the devices, owned or not, that had the event's feeders, or else its substations, when it began. */
     RoaringBitmap findLabelledDevices(EventSpec spec);

@@ -56,7 +56,7 @@ public final class DeviceTable {
     private final HomeIndex homeIndex = new HomeIndex();
     private final SpellingIndex homeSpellings = new SpellingIndex(homeIds);
     private final SpellingIndex deviceSpellings = new SpellingIndex(deviceIds);
-    private final CurtailedRecords curtailedRecords = new CurtailedRecords();
+    private final EarlierRecords earlierRecords;
     private final ScopeRecords scopeRecords;
     private volatile int publishedCount;
 
@@ -64,9 +64,10 @@ public final class DeviceTable {
         this(new MemoryRecordStore());
     }
 
-    /** @param store receives the {@link ScopeRecords} */
+    /** @param store receives the {@link ScopeRecords} and {@link EarlierRecords} */
     public DeviceTable(RecordStore store) {
         scopeRecords = new ScopeRecords(store);
+        earlierRecords = new EarlierRecords(store);
     }
 
     public OwnershipTable getOwnershipTable() {
@@ -77,8 +78,8 @@ public final class DeviceTable {
         return scopeRecords;
     }
 
-    public CurtailedRecords getCurtailedRecords() {
-        return curtailedRecords;
+    public EarlierRecords getEarlierRecords() {
+        return earlierRecords;
     }
 
     /** Includes devices that are added but not yet published. */
@@ -325,7 +326,6 @@ public final class DeviceTable {
                 Stream.of(SnapshotPart.newBuilder()
                         .setColumnPage(ColumnPage.newBuilder().setEndsImages(true))
                         .build()),
-                curtailedRecords.captureParts(),
                 ownershipTable
                         .captureGroups()
                         .map(group -> SnapshotPart.newBuilder()

@@ -2,6 +2,7 @@ package io.gridshed.core.device;
 
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.region.proto.DeviceRecord;
+import io.gridshed.core.region.proto.EarlierRecord;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.Ownership;
 import io.gridshed.core.region.proto.TransferRecord;
@@ -11,6 +12,7 @@ import io.gridshed.protocol.message.MeteringKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -223,18 +225,18 @@ public final class DeviceTableView implements DeviceRegistry {
     }
 
     @Override
-    public DeviceRecord getCurtailedRecord(String eventId, int deviceIndex) {
-        // The writer saves the earlier record before it changes the columns, so they are read first.
-        DeviceRecord present = DeviceRecord.newBuilder()
+    public DeviceRecord getResultFields(int deviceIndex) {
+        return DeviceRecord.newBuilder()
                 .setProgram(getProgram(deviceIndex))
                 .setHomeId(getHomeId(deviceIndex))
                 .setFeeder(getFeeder(deviceIndex))
                 .setMeteringKind(getValue(DeviceField.METERING_KIND, deviceIndex))
                 .build();
-        return table.get()
-                .getCurtailedRecords()
-                .findRecord(eventId, deviceIndex)
-                .orElse(present);
+    }
+
+    @Override
+    public Stream<EarlierRecord> streamEarlierRecords(int firstDeviceIndex, int endDeviceIndex) {
+        return table.get().getEarlierRecords().streamRecords(firstDeviceIndex, endDeviceIndex);
     }
 
     @Override

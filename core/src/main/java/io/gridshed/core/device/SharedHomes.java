@@ -32,6 +32,11 @@ public final class SharedHomes {
         return table.getValue(DeviceField.VENDOR_GROUP, deviceIndex) == 0 ? home & ~outOfRangeMask : 0;
     }
 
+    /** Returns whether the device's {@code home_id} has too many devices to be drawn together. */
+    public boolean isInLargeSite(int deviceIndex) {
+        return index.countDevices(table.getValue(DeviceField.HOME, deviceIndex)) > MAX_DEVICE_COUNT;
+    }
+
     /** Visits the members of a shared home, owned or not. The number 0 has none. */
     public void forEachMember(int homeNumber, IntConsumer action) {
         if (homeNumber != 0) {

@@ -139,7 +139,7 @@ final class DeviceSelector {
 
     /** Prepares a round of an event that has selected no device. */
     Selection prepareFirstSelection(EventSpec spec, long nowMillis, long orderKey) {
-        CandidateSurvey survey = recordSurvey(surveys.getSurveyForDesign(spec, nowMillis));
+        CandidateSurvey survey = getSurvey(spec, nowMillis);
         var index =
                 new EventIndex(survey.design().toBuilder().setOrderKey(orderKey).build(), survey.strata());
         indexesByEventId.put(spec.getEventId(), index);

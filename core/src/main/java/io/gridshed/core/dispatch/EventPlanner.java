@@ -126,7 +126,9 @@ record EventPlanner(
         RoundMeasurement measurement = round.getMeasurement();
         double burstFraction = computeBurstFraction(event, round);
         EventPlan plan = isPlanCurrent(event, measurement)
-                ? event.controllerState().getPlan()
+                ? event.controllerState().getPlan().toBuilder()
+                        .setReturnForecast(event.controllerState().getReturnForecast())
+                        .build()
                 : planRemainder(new Progress(
                         round.getControllerState().getTracesList(),
                         event.assignedDevices(),
@@ -162,7 +164,14 @@ record EventPlanner(
     }
 
     static void setPlan(RoundEntry.Builder round, EventPlan plan) {
-        round.getControllerStateBuilder().setPlan(plan).setReturnForecast(plan.getReturnForecast());
+        // The entry has the decay once, in the forecast that the ramp budget reads.
+        round.getControllerStateBuilder()
+                .setPlan(plan)
+                .setReturnForecast(plan.getReturnForecast())
+                .getPlanBuilder()
+                .getReturnForecastBuilder()
+                .clearPresentDecayWatts()
+                .clearFinalDecayWatts();
         if (plan.getHasShortfall()) {
             round.getMeasurementBuilder().addAlarms(DispatchAlarm.DISPATCH_ALARM_UNSUSTAINABLE);
         }

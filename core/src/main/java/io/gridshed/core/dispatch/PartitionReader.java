@@ -131,6 +131,9 @@ public final class PartitionReader {
                         deviceIndex -> observations.getConfirmedIndex(deviceIndex) < change.logIndex()))
                 .iterator());
         unconfirmedReleases.andNot(assigned);
+        // Observations are lost in a restart. The log has earlier confirmations, and the expiry of each lease.
+        unconfirmedReleases.and(
+                state.findEvent(event.getEventId()).orElseThrow().periods().findUnconfirmedDevices());
         int confirmedCount = 0;
         int curtailedCount =
                 Bitmaps.filterBitmap(unconfirmedReleases, this::isCurtailed).getCardinality();

@@ -3,10 +3,12 @@ package io.gridshed.core.dispatch;
 import io.gridshed.core.plan.ReturnModel;
 import io.gridshed.core.plan.proto.EventPlan;
 import io.gridshed.core.plan.proto.ReturnForecast;
+import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.RampBudget;
 import io.gridshed.core.region.RegionState;
 import io.gridshed.core.region.ReturnLimitShares;
 import io.gridshed.core.region.proto.EventSpec;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,6 +23,9 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
     /** Covers the model's error in the load that returns. */
     private static final double RETURN_MARGIN_RATIO = 1.15;
 
+    /** A slope has a larger error: the default model's decay was 73% of the true one. */
+    private static final double DECAY_MARGIN_RATIO = 1.5;
+
     /** Completes {@code plan} from the devices after its first step, and at its end. */
     void addReturn(EventPlan.Builder plan, ReturnModel present, ReturnModel last) {
         long holdMillis = ApplianceTimes.getPeriodMillis(settings);
@@ -28,9 +33,12 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
                 .setPresentReturnWatts((long) (RETURN_MARGIN_RATIO * present.computeReturnWatts(holdMillis)))
                 .setFinalReturnWatts((long) (RETURN_MARGIN_RATIO * last.computeReturnWatts(holdMillis)))
                 .setLargestGroupWatts(findLargestGroupWatts());
-        var budget = new RampBudget(state.getEvents(), spec, (double) forecast.getLargestGroupWatts());
+        if (spec.getRampShareWattsPerMinute() != 0 || Double.isFinite(ReturnLimitShares.getRampLimitWatts(spec))) {
+            forecast.addAllPresentDecayWatts(computeDecayWatts(present)).addAllFinalDecayWatts(computeDecayWatts(last));
+        }
+        var budget = new RampBudget(state.getEvents(), spec);
         budget.addRamp(forecast);
-        forecast.setRampWindowMillis(budget.computeWindowMillis((double) forecast.getFinalReturnWatts()));
+        forecast.setRampWindowMillis(budget.computeWindowMillis(forecast.build()));
 
         var peaks = new WindowPeaks(state, settings, spec, strata.getCandidates(), last);
         double limitWatts = ReturnLimitShares.getReboundLimitWatts(spec);
@@ -47,6 +55,13 @@ record ReturnPlanner(RegionState state, DispatchSettings settings, EventSpec spe
                 .setPeakReboundWatts((long) curve.getPeakReboundWatts())
                 .setReboundExcessWatts((long) Math.max(0, curve.getPeakReboundWatts() - limitWatts))
                 .addAllFeederExcesses(FeederShare.listExcesses(feeders, spec, peaks, curve.getPeakReboundWatts()));
+    }
+
+    /** Covers the time until the last lease has expired. */
+    private static List<Float> computeDecayWatts(ReturnModel model) {
+        return Arrays.stream(model.computeDecayWatts((int) ControlTiming.MAX_LEASE.toMinutes()))
+                .mapToObj(watts -> (float) (DECAY_MARGIN_RATIO * watts))
+                .toList();
     }
 
     private long findLargestGroupWatts() {

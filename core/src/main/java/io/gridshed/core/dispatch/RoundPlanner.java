@@ -238,8 +238,7 @@ public final class RoundPlanner {
                         || (spec.hasActions() && !spec.getActions().equals(round.getDefaultActions())))
                 .setLeaseStaggerMillis(Math.max(
                         event.controllerState().getLeaseStaggerMillis(),
-                        new RampBudget(state.getEvents(), spec, (double) forecast.getLargestGroupWatts())
-                                .computeLeaseStaggerMillis((double) forecast.getPresentReturnWatts())));
+                        new RampBudget(state.getEvents(), spec).computeLeaseStaggerMillis(forecast)));
         int unshownCount = added.getCardinality()
                 + released.getCardinality()
                 + inputs.samples().stream()
@@ -295,7 +294,7 @@ public final class RoundPlanner {
                 ControllerState.newBuilder()
                         .setLeadMillis(Math.max(
                                 RoundSchedule.computeLeadMillis(index.getStrata(), model, settings),
-                                RoundSchedule.computeHandoverLeadMillis(
+                                RoundSchedule.computePreemptionLeadMillis(
                                         state, spec, selection.availability(), nowMillis)))
                         .build(),
                 new RoaringBitmap(),

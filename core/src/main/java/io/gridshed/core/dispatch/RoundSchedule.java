@@ -44,7 +44,8 @@ public final class RoundSchedule {
     static boolean isHandingOver(RegionEvent event) {
         long endMillis = event.getSpec().getEndMillis();
         return event.changes().reversed().stream()
-                .takeWhile(change -> change.timeMillis() >= endMillis - 2 * ControlTiming.HANDOVER_LEAD.toMillis())
+                .takeWhile(
+                        change -> change.timeMillis() >= endMillis - 2 * ControlTiming.PREEMPTION_LEAD_TIME.toMillis())
                 .anyMatch(change -> change.cause() == AssignmentCause.ASSIGNMENT_CAUSE_DISPLACEMENT);
     }
 
@@ -84,20 +85,21 @@ public final class RoundSchedule {
         return leadMillis;
     }
 
-    /** Returns the lead of an event that has selected devices. An amend of it or of another event can call for a handover. */
+    /** Returns the lead of an event that has selected devices. An amend of it or of another event can call for a preemption. */
     static long updateLeadMillis(RegionState state, RegionEvent event, Availability availability, long nowMillis) {
         long leadMillis = event.controllerState().getLeadMillis();
         long beginMillis = CommandTimes.getPlannedBeginMillis(event);
         return nowMillis < beginMillis
-                        && event.getSpec().getStartMillis() - beginMillis < ControlTiming.HANDOVER_LEAD.toMillis()
-                ? Math.max(leadMillis, computeHandoverLeadMillis(state, event.getSpec(), availability, nowMillis))
+                        && event.getSpec().getStartMillis() - beginMillis
+                                < ControlTiming.PREEMPTION_LEAD_TIME.toMillis()
+                ? Math.max(leadMillis, computePreemptionLeadMillis(state, event.getSpec(), availability, nowMillis))
                 : leadMillis;
     }
 
     /** Returns the lead with which an event takes, without a break, the devices that would begin a rest at its start; else 0. */
-    static long computeHandoverLeadMillis(
+    static long computePreemptionLeadMillis(
             RegionState state, EventSpec spec, Availability availability, long nowMillis) {
-        long leadMillis = ControlTiming.HANDOVER_LEAD.toMillis();
+        long leadMillis = ControlTiming.PREEMPTION_LEAD_TIME.toMillis();
         long startMillis = spec.getStartMillis();
         boolean isNeeded = startMillis > nowMillis
                 && RoaringBitmap.and(availability.eligible(), availability.usedByOthers()).stream()

@@ -12,7 +12,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Keeps the newest survey of the whole region, of one narrower event and of one narrower preview, so that a quote and the first round do not wait
- * for a scan. A stale survey causes no wrong command: the state machine checks eligibility again when it applies a round, and the devices
+ * for a scan. A stale survey is safe: the state machine checks eligibility again when it applies a round, and the devices
  * that it omits can join later. Thread-safe.
  */
 final class SurveyCache {
@@ -38,7 +38,10 @@ final class SurveyCache {
 
     private static final long BURST_DURATION_MILLIS = 4000;
 
-    /** A removed period discards the entry, since a confirmed cancel can make many devices eligible at once. */
+    /**
+     * Removed periods discard the entry, since a confirmed cancel can make many devices eligible at once. A negligible number does not:
+     * after a large cancel, offline devices keep confirming for minutes.
+     */
     private record Entry(EventScope scope, long unstartedCount, CandidateTable table, CandidateSurvey survey) {}
 
     private final RegionState state;
@@ -60,21 +63,6 @@ final class SurveyCache {
                 .map(Entry::survey)
                 .findFirst()
                 .orElseGet(() -> refreshSurvey(spec, nowMillis));
-    }
-
-    /**
-     * As {@link #getSurvey}, but repeats a survey with a candidate that is now exempt or opted out of {@code spec}. No round checks
-     * the eligibility of a control, which is paid for its row. A scan keeps the devices that an unfinished event has used.
-     */
-    CandidateSurvey getSurveyForDesign(EventSpec spec, long nowMillis) {
-        CandidateSurvey survey = getSurvey(spec, nowMillis);
-        RoaringBitmap candidates = survey.strata().getCandidates();
-        RoaringBitmap restricted = state.findOptedOutDevices(spec.getEventId(), candidates);
-        restricted.or(RoaringBitmap.and(candidates, state.getExemptDevices()));
-        return restricted.isEmpty()
-                        || overlaps.countUses(restricted).findPositive().contains(restricted)
-                ? survey
-                : refreshSurvey(spec, nowMillis);
     }
 
     /** Returns the survey of the whole region, and first repeats it if it is outdated or would soon expire, unless a burst is under way. */
@@ -152,7 +140,9 @@ final class SurveyCache {
         CandidateSurvey survey = entry.survey();
         return nowMillis - survey.design().getSurveyMillis() < lifetimeMillis
                 && survey.design().getHoldout().getKey() == overlaps.getHoldoutKey()
-                && entry.unstartedCount() == overlaps.getUnstartedCount()
+                && Math.abs(overlaps.getUnstartedCount() - entry.unstartedCount())
+                        <= NEGLIGIBLE_PRESENCE_CHANGE
+                                * survey.strata().getCandidates().getCardinality()
                 && getPresenceChange(entry) <= MAXIMUM_CHANGE
                 && !hasPowerChanged(entry, MAXIMUM_CHANGE);
     }

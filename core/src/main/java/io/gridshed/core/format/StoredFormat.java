@@ -4,7 +4,7 @@ package io.gridshed.core.format;
  * A stored format and the range of its versions that this release reads. It writes only {@code currentVersion}.
  *
  * <p>A reader calls {@link #checkVersion}, and migrates an older version in memory. Stored bytes are never rewritten in
- * place: the next snapshot has the current version. {@code docs/formats.md} has the rules for a change.
+ * place: the next snapshot has the current version. {@code docs/reference/formats.md} has the rules for a change.
  */
 public record StoredFormat(String name, int oldestVersion, int currentVersion) {
     /** @throws IllegalStateException if this release cannot read {@code formatVersion} */

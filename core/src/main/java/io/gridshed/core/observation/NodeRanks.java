@@ -214,7 +214,7 @@ public final class NodeRanks {
     }
 
     /** Returns whether {@code nodeMask} lacks at most one node, or exactly one zone. */
-    private boolean isBestNodeAlwaysReplica(int nodeMask) {
+    public boolean isBestNodeAlwaysReplica(int nodeMask) {
         int missingMask = getAllNodesMask() & ~nodeMask;
         return Integer.bitCount(missingMask) < REPLICA_COUNT
                 || missingMask == zoneMasks[Integer.numberOfTrailingZeros(missingMask)];

@@ -15,8 +15,10 @@ import io.gridshed.core.verification.ResultRow;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -26,6 +28,7 @@ public final class HomeMeasurements {
     private static final String PREMISES_PROGRAM = "";
 
     private final Map<String, Rate> ratesByProgram;
+    private final Set<String> sharedHomeIds = new HashSet<>();
     private final Map<Integer, ByteArrayOutputStream> rowsByBucket = new HashMap<>();
 
     public HomeMeasurements(List<Rate> rates) {
@@ -51,7 +54,11 @@ public final class HomeMeasurements {
         }
     }
 
+    /** A home whose revenue meter is shared between regions is paid from its device rows instead. */
     public void addPremisesRow(ResultRow row) {
+        if (row.participant().hasSharedMeter()) {
+            sharedHomeIds.add(row.participant().homeId());
+        }
         addRow(LedgerLine.newBuilder()
                 .setHomeId(row.participant().homeId())
                 .setProgram(PREMISES_PROGRAM)
@@ -89,6 +96,9 @@ public final class HomeMeasurements {
      */
     private List<LedgerLine> applySources(Map<String, LedgerLine> sumsByProgram) {
         LedgerLine premises = sumsByProgram.remove(PREMISES_PROGRAM);
+        if (premises != null && sharedHomeIds.contains(premises.getHomeId())) {
+            return List.copyOf(sumsByProgram.values());
+        }
         long remainingWh = premises == null
                 ? 0
                 : premises.getMeasuredWh()
@@ -115,14 +125,8 @@ public final class HomeMeasurements {
                 .writeBytes(LineList.newBuilder().addLines(row).build().toByteArray());
     }
 
-    /**
-     * Sums device rows. Each region's premises row measures the whole revenue meter, so only the first with a nonzero
-     * {@code measured_wh} counts. A control row has 0, and the maximum would pay for noise.
-     */
     private static LedgerLine mergeRows(LedgerLine first, LedgerLine second) {
-        if (first.getProgram().equals(PREMISES_PROGRAM)) {
-            return first.getMeasuredWh() == 0 ? second : first;
-        }
+
         return (first.getParticipation() == Participation.PARTICIPATION_TREATED ? first : second)
                 .toBuilder()
                         .setMeasuredWh(first.getMeasuredWh() + second.getMeasuredWh())

@@ -18,6 +18,9 @@ public final class PlanSolver {
     /** Spare devices cover the model's error, and keep the control group large enough to control on. */
     private static final double SPARE_FRACTION = 0.15;
 
+    /** Where neither term below adds much, events used nearly every device. See journal/planned-rotation.md. */
+    private static final double MINIMUM_SPARE_FRACTION = 0.25;
+
     private static final double UNMEASURED_SPARE_FRACTION = 0.25;
     /** The shed is a difference of curtailment and rebound, so both errors grow with the rebound, as a multiple of the target. */
     private static final double SPARE_FRACTION_PER_REBOUND = 0.2;
@@ -185,12 +188,10 @@ public final class PlanSolver {
     private double computeSpareFraction(double expectedWatts) {
         var run = new PlanRun(inputs, initialTypes, Policy.UNRESTRICTED, expectedWatts);
         var _ = countHeldSteps(run, expectedWatts);
-        return SPARE_FRACTION
-                + Math.hypot(
-                        UNMEASURED_SPARE_FRACTION * unmeasuredFraction,
-                        SPARE_FRACTION_PER_REBOUND
-                                * Math.max(
-                                        0, run.getReboundWatts() / Math.max(1, expectedWatts) - COVERED_REBOUND_RATIO));
+        double reboundRatio = Math.max(0, run.getReboundWatts() / Math.max(1, expectedWatts) - COVERED_REBOUND_RATIO);
+        double errorFraction =
+                Math.hypot(UNMEASURED_SPARE_FRACTION * unmeasuredFraction, SPARE_FRACTION_PER_REBOUND * reboundRatio);
+        return Math.max(MINIMUM_SPARE_FRACTION, SPARE_FRACTION + errorFraction);
     }
 
     private TypeResponse getResponse(TypeInputs type) {

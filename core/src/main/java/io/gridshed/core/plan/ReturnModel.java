@@ -24,6 +24,19 @@ public final class ReturnModel {
     private static final int REBOUND_STEP_COUNT = 16;
     private static final int LOOKAHEAD_STEP_COUNT = 12;
     private static final int BISECTION_COUNT = 6;
+    private static final long HALF_MINUTE_MILLIS = 30_000;
+
+    private static final Schedule NO_RELEASES = new Schedule() {
+        @Override
+        public double getRemainingFraction(DeviceType type, long timeMillis) {
+            return 1;
+        }
+
+        @Override
+        public boolean isOldestFirst(DeviceType type) {
+            return false;
+        }
+    };
 
     record TypeState(DeviceType type, TypeCohorts cohorts, LoadForecast forecast) {}
 
@@ -83,6 +96,21 @@ public final class ReturnModel {
     /** Returns by how much the load rises if every curtailed device returns, now or after up to {@code holdMillis}. */
     public double computeReturnWatts(long holdMillis) {
         return Math.max(computeStepWatts(0), computeStepWatts((double) holdMillis / hourMillis));
+    }
+
+    /** Returns the shed that is lost up to the end of each of the next {@code minuteCount} minutes, if no device is released. */
+    public double[] computeDecayWatts(int minuteCount) {
+        long[] boundariesMillis = LongStream.rangeClosed(0, 2L * minuteCount + 1)
+                .map(step -> startMillis + step * HALF_MINUTE_MILLIS)
+                .toArray();
+        double[] shedWatts = simulateSchedule(NO_RELEASES, boundariesMillis).shedWatts();
+        var decayWatts = new double[minuteCount];
+        double totalWatts = 0;
+        for (int minute = 0; minute < minuteCount; minute++) {
+            totalWatts += Math.max(0, shedWatts[2 * minute] - shedWatts[2 * minute + 2]);
+            decayWatts[minute] = totalWatts;
+        }
+        return decayWatts;
     }
 
     public double getCurtailedRatedWatts(DeviceType type) {

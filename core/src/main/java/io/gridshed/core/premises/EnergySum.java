@@ -13,14 +13,18 @@ public final class EnergySum {
     private final int[] statuses;
     private final long[] highestRanks;
 
-    /** @param flags its {@link ReadingFlags} */
+    /**
+     * @param flags its {@link ReadingFlags}
+     * @param isShared see {@link ValueStatus#markShared}
+     */
     public record Row(
             long firstInterval,
             int intervalCount,
             long importWattHours,
             long exportWattHours,
             int flags,
-            long revision) {}
+            long revision,
+            boolean isShared) {}
 
     public EnergySum(long firstInterval, int intervalCount) {
         this.firstInterval = firstInterval;
@@ -99,7 +103,8 @@ public final class EnergySum {
                         imported,
                         exported,
                         flags,
-                        SeriesValues.getRevision(rank));
+                        SeriesValues.getRevision(rank),
+                        ValueStatus.isShared(status));
     }
 
     private void addValue(int offset, long imported, long exported, int status, long rank) {

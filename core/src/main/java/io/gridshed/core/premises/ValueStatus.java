@@ -12,11 +12,21 @@ public final class ValueStatus {
     static final int MAX_INTERVAL_COUNT = 15;
     private static final int COUNT_SHIFT = 2;
     private static final int PHASE_SHIFT = 6;
+    private static final int SHARED = 1 << 10;
 
     private ValueStatus() {}
 
     public static int createStatus(int quality, long firstInterval, int intervalCount) {
         return quality | intervalCount << COUNT_SHIFT | Math.floorMod(firstInterval, intervalCount) << PHASE_SHIFT;
+    }
+
+    /** Marks a reading of a home whose devices several regions owned meanwhile. Each would credit the others' shed too. */
+    public static int markShared(int status) {
+        return status | SHARED;
+    }
+
+    static boolean isShared(int status) {
+        return (status & SHARED) != 0;
     }
 
     public static int getQuality(int status) {
@@ -29,11 +39,11 @@ public final class ValueStatus {
 
     /** Returns a value that is equal for the intervals of one reading. */
     static int getExtent(int status) {
-        return status & ~ACTUAL;
+        return status & ~(ACTUAL | SHARED);
     }
 
     static boolean startsReading(int status, long interval) {
-        return status != 0 && Math.floorMod(interval, getIntervalCount(status)) == status >>> PHASE_SHIFT;
+        return status != 0 && Math.floorMod(interval, getIntervalCount(status)) == getExtent(status) >>> PHASE_SHIFT;
     }
 
     /** Returns the status of a sum: the longer extent and the worse quality. An operand without a value has no effect. */
@@ -41,6 +51,7 @@ public final class ValueStatus {
         return first == 0 || second == 0
                 ? first | second
                 : getExtent(getIntervalCount(first) >= getIntervalCount(second) ? first : second)
-                        | Math.min(getQuality(first), getQuality(second));
+                        | Math.min(getQuality(first), getQuality(second))
+                        | ((first | second) & SHARED);
     }
 }

@@ -1,6 +1,9 @@
 package io.gridshed.core.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -9,12 +12,19 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.gridshed.core.readings.proto.EncodedRegisters;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * A meter's registers, and the periods between two of them whose readings are stored, which are called complete. A
- * complete period keeps only the registers at its ends. Immutable.
+ * complete period keeps only the registers at its ends, the interpolated ones, and their neighbors. Immutable.
+ *
+ * <p>A late register is the meter's value for a boundary that was interpolated. Consecutive interpolated registers are replaced together,
+ * once each has a late one, so that the readings always add up to the meter's difference. Their period is then incomplete again.
  */
 public final class RegisterSet {
     /** A merge drops the oldest registers beyond this count. Each gap in the readings has two. */
@@ -24,32 +34,46 @@ public final class RegisterSet {
 
     private static final int INTERPOLATED_FLAG = 1;
     private static final int COMPLETE_FLAG = 2;
+    private static final int LATE_FLAG = 4;
 
     private final List<MeterRegister> registers;
     private final RangeSet<Long> completePeriods;
+    private final Map<Long, Long> lateWattHoursByBoundary = new TreeMap<>();
 
-    private RegisterSet(List<MeterRegister> registers, RangeSet<Long> completePeriods) {
+    /** Of the {@code candidates} for one boundary, the first is the register, and the first that is not interpolated the late one. */
+    private RegisterSet(List<MeterRegister> candidates, RangeSet<Long> completePeriods) {
+        this.completePeriods = completePeriods;
         var byBoundary = new TreeMap<Long, MeterRegister>();
-        registers.forEach(register -> byBoundary.putIfAbsent(register.boundaryMillis(), register));
+        for (MeterRegister candidate : candidates) {
+            MeterRegister first = byBoundary.putIfAbsent(candidate.boundaryMillis(), candidate);
+            if (first != null && first.isInterpolated() && !candidate.isInterpolated()) {
+                lateWattHoursByBoundary.putIfAbsent(candidate.boundaryMillis(), candidate.energyWattHours());
+            }
+        }
+        replaceInterpolatedRuns(byBoundary);
         byBoundary
                 .keySet()
-                .removeIf(millis -> completePeriods.contains(millis - 1) && completePeriods.contains(millis));
+                .removeAll(byBoundary.keySet().stream()
+                        .filter(millis -> isInterior(millis) && !isNextToEstimate(byBoundary, millis))
+                        .collect(toSet()));
         while (byBoundary.size() > MAX_REGISTER_COUNT) {
-            byBoundary.pollFirstEntry();
+            lateWattHoursByBoundary.remove(byBoundary.pollFirstEntry().getKey());
             completePeriods.remove(Range.lessThan(byBoundary.firstKey()));
         }
-        this.registers = List.copyOf(byBoundary.values());
-        this.completePeriods = completePeriods;
+        registers = List.copyOf(byBoundary.values());
     }
 
     public static RegisterSet fromRegisters(List<MeterRegister> registers) {
         return new RegisterSet(registers, TreeRangeSet.create());
     }
 
-    public static RegisterSet fromCompletePeriod(MeterRegister start, MeterRegister end) {
+    /** @param registers the ones from which the period's readings were derived, in ascending order */
+    public static RegisterSet fromCompletePeriod(List<MeterRegister> registers) {
         return new RegisterSet(
-                List.of(start, end),
-                TreeRangeSet.create(List.of(Range.closedOpen(start.boundaryMillis(), end.boundaryMillis()))));
+                registers,
+                TreeRangeSet.create(List.of(Range.closedOpen(
+                        registers.getFirst().boundaryMillis(),
+                        registers.getLast().boundaryMillis()))));
     }
 
     /** @throws IllegalArgumentException if {@code bytes} is not an {@code EncodedRegisters} with ascending boundaries */
@@ -62,11 +86,17 @@ public final class RegisterSet {
         }
         int count = encoded.getFlagsCount();
         checkArgument(
-                encoded.getBoundaryDeltaMillisCount() == count && encoded.getEnergyDeltaWattHoursCount() == count,
-                "A column of EncodedRegisters does not have count=%s values",
+                encoded.getBoundaryDeltaMillisCount() == count
+                        && encoded.getEnergyDeltaWattHoursCount() == count
+                        && encoded.getLateWattHoursCount()
+                                == encoded.getFlagsList().stream()
+                                        .filter(flags -> (flags & LATE_FLAG) != 0)
+                                        .count(),
+                "A column of EncodedRegisters does not match its count=%s flags",
                 count);
         List<MeterRegister> registers = new ArrayList<>();
         RangeSet<Long> completePeriods = TreeRangeSet.create();
+        Iterator<Long> lateWattHours = encoded.getLateWattHoursList().iterator();
         long previousMillis = 0;
         long wattHours = 0;
         for (int index = 0; index < count; index++) {
@@ -75,6 +105,9 @@ public final class RegisterSet {
             wattHours += encoded.getEnergyDeltaWattHours(index);
             registers.add(
                     new MeterRegister(boundaryMillis, wattHours, (encoded.getFlags(index) & INTERPOLATED_FLAG) != 0));
+            if ((encoded.getFlags(index) & LATE_FLAG) != 0) {
+                registers.add(new MeterRegister(boundaryMillis, lateWattHours.next(), /* isInterpolated= */ false));
+            }
             if (index > 0 && (encoded.getFlags(index) & COMPLETE_FLAG) != 0) {
                 completePeriods.add(Range.closedOpen(previousMillis, boundaryMillis));
             }
@@ -84,24 +117,41 @@ public final class RegisterSet {
     }
 
     public ByteString toBytes() {
-        var encoded = EncodedRegisters.newBuilder();
+        var encoded = EncodedRegisters.newBuilder().addAllLateWattHours(lateWattHoursByBoundary.values());
         var previous = new MeterRegister(0, 0, /* isInterpolated= */ false);
         for (MeterRegister register : registers) {
             encoded.addBoundaryDeltaMillis(register.boundaryMillis() - previous.boundaryMillis())
                     .addEnergyDeltaWattHours(register.energyWattHours() - previous.energyWattHours())
                     .addFlags((register.isInterpolated() ? INTERPOLATED_FLAG : 0)
-                            | (isCompleteAt(register.boundaryMillis() - 1) ? COMPLETE_FLAG : 0));
+                            | (isCompleteAt(register.boundaryMillis() - 1) ? COMPLETE_FLAG : 0)
+                            | (lateWattHoursByBoundary.containsKey(register.boundaryMillis()) ? LATE_FLAG : 0));
             previous = register;
         }
         return encoded.build().toByteString();
     }
 
-    /** Returns the union. Of two registers with the same boundary, it has the one of this set. */
+    /**
+     * Returns the union, in which this set's register of a boundary comes first. It ignores the periods of {@code additions} if their readings
+     * were derived from an estimate that has been replaced since.
+     */
     public RegisterSet mergeWith(RegisterSet additions) {
         List<MeterRegister> union = new ArrayList<>(registers);
-        union.addAll(additions.registers);
+        lateWattHoursByBoundary.forEach(
+                (millis, wattHours) -> union.add(new MeterRegister(millis, wattHours, /* isInterpolated= */ false)));
+        Set<Long> estimatedMillis = registers.stream()
+                .filter(MeterRegister::isInterpolated)
+                .map(MeterRegister::boundaryMillis)
+                .collect(toSet());
+        List<MeterRegister> current = additions.registers.stream()
+                .filter(register -> !register.isInterpolated()
+                        || estimatedMillis.contains(register.boundaryMillis())
+                        || !coversBoundary(register.boundaryMillis()))
+                .toList();
+        union.addAll(current);
         RangeSet<Long> periods = TreeRangeSet.create(completePeriods);
-        periods.addAll(additions.completePeriods);
+        if (current.size() == additions.registers.size()) {
+            periods.addAll(additions.completePeriods);
+        }
         return new RegisterSet(union, periods);
     }
 
@@ -115,9 +165,49 @@ public final class RegisterSet {
         return completePeriods.contains(timeMillis);
     }
 
-    /** Returns whether a merge would ignore another register for {@code boundaryMillis}. */
+    /** Returns whether the intervals before and after {@code boundaryMillis} are complete. */
+    public boolean isInterior(long boundaryMillis) {
+        return isCompleteAt(boundaryMillis - 1) && isCompleteAt(boundaryMillis);
+    }
+
+    /** Returns whether a merge would ignore an interpolated register for {@code boundaryMillis}. */
     public boolean coversBoundary(long boundaryMillis) {
         return isCompleteAt(boundaryMillis)
                 || registers.stream().anyMatch(register -> register.boundaryMillis() == boundaryMillis);
+    }
+
+    private void replaceInterpolatedRuns(NavigableMap<Long, MeterRegister> byBoundary) {
+        List<Long> run = new ArrayList<>();
+        for (MeterRegister register : List.copyOf(byBoundary.values())) {
+            if (register.isInterpolated()) {
+                run.add(register.boundaryMillis());
+            } else {
+                replaceRun(byBoundary, run);
+                run.clear();
+            }
+        }
+        replaceRun(byBoundary, run);
+    }
+
+    private void replaceRun(NavigableMap<Long, MeterRegister> byBoundary, List<Long> run) {
+        if (run.isEmpty() || !lateWattHoursByBoundary.keySet().containsAll(run)) {
+            return;
+        }
+        for (long millis : run) {
+            long wattHours = requireNonNull(lateWattHoursByBoundary.remove(millis));
+            byBoundary.put(millis, new MeterRegister(millis, wattHours, /* isInterpolated= */ false));
+        }
+        completePeriods.remove(Range.closedOpen(
+                requireNonNullElse(byBoundary.lowerKey(run.getFirst()), run.getFirst()),
+                requireNonNullElse(byBoundary.higherKey(run.getLast()), run.getLast())));
+    }
+
+    /** Both neighbors must exist. */
+    private static boolean isNextToEstimate(NavigableMap<Long, MeterRegister> byBoundary, long boundaryMillis) {
+        return byBoundary
+                .subMap(byBoundary.lowerKey(boundaryMillis), true, byBoundary.higherKey(boundaryMillis), true)
+                .values()
+                .stream()
+                .anyMatch(MeterRegister::isInterpolated);
     }
 }

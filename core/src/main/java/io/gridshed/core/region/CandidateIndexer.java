@@ -54,9 +54,10 @@ final class CandidateIndexer {
         sets.eligible().or(sets.used());
         ByteBuffer buffer =
                 ByteBuffer.allocate(useCounts.length * Character.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        IntUnaryOperator getUseCount = deviceIndex -> deviceIndex / BLOCK_SIZE == blockIndex
-                ? useCounts[deviceIndex - firstDeviceIndex]
-                : countUses(data, deviceIndex);
+        IntUnaryOperator getUseCount =
+                deviceIndex -> deviceIndex >= firstDeviceIndex && deviceIndex - firstDeviceIndex < useCounts.length
+                        ? useCounts[deviceIndex - firstDeviceIndex]
+                        : countUses(data, deviceIndex);
         RandomizationUnits units = data.registry.getUnits();
         var keys = ImmutableIntArray.builder(useCounts.length);
         boolean hasSharedKeys = false;

@@ -35,7 +35,12 @@ final class ConfirmationApplier {
                                 tracked.event().getEventId(),
                                 context.logIndex(),
                                 context.timeMillis(),
-                                editor -> editor.confirmStates(confirmed, observedLogIndex)));
+                                editor -> editor.confirmStates(
+                                        RoaringBitmap.andNot(
+                                                confirmed,
+                                                data.periods.findDevicesInOtherRamps(
+                                                        tracked.event().getEventId(), observedLogIndex)),
+                                        observedLogIndex)));
             }
         }
         RoaringBitmap confirmedInTime =

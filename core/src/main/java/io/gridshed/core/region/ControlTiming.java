@@ -33,7 +33,7 @@ public final class ControlTiming {
      * An event begins this early if it takes devices whose curtailment ends at its start, and would be followed by a rest.
      * It covers the round and {@link #DELIVERY_TIMEOUT}.
      */
-    public static final Duration HANDOVER_LEAD = DELIVERY_TIMEOUT.multipliedBy(2);
+    public static final Duration PREEMPTION_LEAD_TIME = DELIVERY_TIMEOUT.multipliedBy(2);
 
     /**
      * A device is released if this much time has passed since its command and its {@code start_by} without a logged confirmation. That protects

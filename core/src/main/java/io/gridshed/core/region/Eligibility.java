@@ -49,12 +49,8 @@ final class Eligibility {
 
     /** Returns the units among {@code candidates} whose devices are all eligible. An index need not be in use. */
     RoaringBitmap filterDevices(RoaringBitmap candidates) {
-        RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, data.restrictions.getExemptDevices());
-        unrestricted.andNot(data.restrictions.findOptedOutDevices(eventId, unrestricted));
+        RoaringBitmap unrestricted = RoaringBitmap.andNot(candidates, findRestrictedDevices(data, eventId, candidates));
         unrestricted.andNot(exhaustedDevices);
-        unrestricted.andNot(data.devices.filterByFlag(DeviceField.IS_OWNED, unrestricted, /* isSet= */ false));
-        unrestricted.andNot(
-                data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, unrestricted, /* isSet= */ true));
         unrestricted.andNot(Bitmaps.filterBitmap(
                 data.devices.getOwnershipTable().filterListedDevices(unrestricted),
                 deviceIndex -> data.registry.getOwnershipStartMillis(deviceIndex) > timeMillis));
@@ -71,6 +67,15 @@ final class Eligibility {
             unrestricted.andNot(Bitmaps.filterBitmap(unrestricted, deviceIndex -> !isObtainable(deviceIndex, rests)));
         }
         return data.registry.getUnits().keepWholeUnits(unrestricted);
+    }
+
+    /** Returns a new bitmap of those {@code devices} that are exempt or opted out of {@code eventId}, or have left the region. */
+    static RoaringBitmap findRestrictedDevices(RegionData data, String eventId, RoaringBitmap devices) {
+        return RoaringBitmap.or(
+                RoaringBitmap.and(devices, data.restrictions.getExemptDevices()),
+                data.restrictions.findOptedOutDevices(eventId, devices),
+                data.devices.filterByFlag(DeviceField.IS_OWNED, devices, /* isSet= */ false),
+                data.devices.filterByFlag(DeviceField.IS_OPTED_OUT_LOCALLY, devices, /* isSet= */ true));
     }
 
     /** Returns whether a device with {@code shadow} is among the assigned devices of the shadow's event. */
@@ -111,8 +116,8 @@ final class Eligibility {
                     || hardEndsMillis.computeIfAbsent(holder.getEventId(), _ -> holder.getHardEndMillis()) + restMillis
                             < timeMillis;
         }
-        long sendMillis =
-                Math.max(CommandTimes.getPlannedBeginMillis(spec, ControlTiming.HANDOVER_LEAD.toMillis()), timeMillis);
+        long sendMillis = Math.max(
+                CommandTimes.getPlannedBeginMillis(spec, ControlTiming.PREEMPTION_LEAD_TIME.toMillis()), timeMillis);
         return hasHigherPriority && rests.canContinue(deviceIndex, restMillis, sendMillis);
     }
 

@@ -63,7 +63,7 @@ public record EventPeriods(
     }
 
     /** Returns a new bitmap of the devices whose confirmation would change these periods. */
-    RoaringBitmap findUnconfirmedDevices() {
+    public RoaringBitmap findUnconfirmedDevices() {
         return RoaringBitmap.or(uniteDevices(superseded), interruptedDevices);
     }
 

@@ -47,7 +47,22 @@ final class PeriodStore {
     /** Returns a new bitmap of the devices whose confirmation would change a period. */
     RoaringBitmap findUnconfirmedDevices() {
         return RoaringBitmap.or(events.getEventsWithOpenPeriods().stream()
-                .map(tracked -> tracked.event().periods().findUnconfirmedDevices())
+                .map(tracked -> RoaringBitmap.andNot(
+                        tracked.event().periods().findUnconfirmedDevices(),
+                        findDevicesInOtherRamps(tracked.event().getEventId(), Long.MAX_VALUE)))
+                .iterator());
+    }
+
+    /**
+     * Returns the devices that have had a ramp of another event than {@code eventId} since {@code logIndex} or earlier. A ramp continues
+     * whichever curtailment the device holds, so its confirmation does not end one of {@code eventId}.
+     */
+    RoaringBitmap findDevicesInOtherRamps(String eventId, long logIndex) {
+        return RoaringBitmap.or(events.getEventsWithOpenPeriods().stream()
+                .filter(other -> !other.event().getEventId().equals(eventId))
+                .flatMap(other -> other.event().periods().current().stream())
+                .filter(cohort -> cohort.isRamp() && cohort.period().getCommandIndex() <= logIndex)
+                .map(PeriodCohort::devices)
                 .iterator());
     }
 

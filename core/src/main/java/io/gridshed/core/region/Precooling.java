@@ -82,6 +82,6 @@ public final class Precooling {
     }
 
     private static boolean isOver(long beginMillis, long nowMillis) {
-        return nowMillis >= beginMillis - ControlTiming.HANDOVER_LEAD.toMillis();
+        return nowMillis >= beginMillis - ControlTiming.PREEMPTION_LEAD_TIME.toMillis();
     }
 }

@@ -1,9 +1,16 @@
 package io.gridshed.core.region;
 
+import static io.gridshed.core.region.Ramp.MINUTE_MILLIS;
+import static io.gridshed.core.region.Ramp.SPAN_MILLIS;
+import static io.gridshed.core.region.Ramp.STEP_MILLIS;
+
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.proto.EventSpec;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -11,15 +18,8 @@ import java.util.stream.LongStream;
  * return then, and at most the event's own limit. It is a function of committed state.
  *
  * @param events those of the region, with or without that of {@code spec}
- * @param stepWatts the largest load of the event that returns at once
  */
-public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWatts) {
-    private static final long MINUTE_MILLIS = 60_000;
-    private static final long STEP_MILLIS = 5000;
-
-    /** Spans of this length, one step apart, contain every minute. */
-    private static final long SPAN_MILLIS = MINUTE_MILLIS + STEP_MILLIS;
-
+public record RampBudget(List<RegionEvent> events, EventSpec spec) {
     /** The last lease that is due for renewal ends then. */
     private static final long MAX_CANCEL_MILLIS =
             ControlTiming.MAX_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
@@ -29,119 +29,99 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWa
     /** A restore window takes at most this part of the free budget. The rest is for a higher target, later events and cancels. */
     private static final double RESERVED_FRACTION = 0.5;
 
-    /** It gets this part of the share even if none is free, so that a brief overlap does not curtail homes for hours. */
+    /** It gets this part of a limit even if none is free, so that a brief overlap does not curtail homes for hours. */
     private static final double MIN_RESERVED_FRACTION = 0.1;
 
     private static final double OWN_LIMIT_FRACTION = 0.8;
 
-    /** Takes {@code stepWatts} from the event's committed forecast. */
-    public RampBudget(List<RegionEvent> events, EventSpec spec) {
-        this(
-                events,
-                spec,
-                events.stream()
-                        .filter(event -> event.getEventId().equals(spec.getEventId()))
-                        .mapToDouble(RampBudget::getStepWatts)
-                        .sum());
-    }
-
-    /** A load that returns evenly over {@code windowMillis}, in steps of up to {@code stepWatts}. */
-    record Ramp(long startMillis, long windowMillis, double watts, double stepWatts) {
-        long getEndMillis() {
-            return startMillis + windowMillis;
-        }
-
-        double getPeakWatts() {
-            return addStep(watts * SPAN_MILLIS / Math.max(SPAN_MILLIS, windowMillis));
-        }
-
-        /** Returns what returns in the span that starts at {@code fromMillis}. */
-        double getSpanWatts(long fromMillis) {
-            return addStep(watts * (getReturnedFraction(fromMillis + SPAN_MILLIS) - getReturnedFraction(fromMillis)));
-        }
-
-        private double addStep(double evenWatts) {
-            return evenWatts == 0 ? 0 : Math.min(watts, evenWatts + stepWatts);
-        }
-
-        private double getReturnedFraction(long timeMillis) {
-            return Math.clamp((double) (timeMillis - startMillis) / Math.max(1, windowMillis), 0, 1);
-        }
-    }
-
-    /** Returns the shortest restore window for a load of {@code watts}. */
-    public long computeWindowMillis(double watts) {
-        long windowMillis = Math.max(
-                ReturnLimitShares.getMinWindowMillis(spec),
-                computeWindowMillis(watts, RESERVED_FRACTION * getShareWatts()));
-        double freeWatts =
-                getShareWatts() - sumOtherPeakWatts(new Ramp(spec.getEndMillis(), windowMillis, watts, stepWatts));
+    /** Returns the shortest restore window for the final load of {@code forecast}. */
+    public long computeWindowMillis(ReturnForecast forecast) {
+        Ramp ramp = Ramp.fromEnd(spec.toBuilder().clearReturnLimits().build(), forecast);
+        long windowMillis =
+                Math.max(ReturnLimitShares.getMinWindowMillis(spec), computeWindowMillis(ramp, getShareWatts()));
         return computeWindowMillis(
-                watts,
-                Math.min(
-                        Math.max(RESERVED_FRACTION * freeWatts, MIN_RESERVED_FRACTION * getShareWatts()),
-                        OWN_LIMIT_FRACTION * getOwnLimitWatts()));
+                ramp, getShareWatts() - sumOtherPeakWatts(ramp.withWindow(ramp.startMillis(), windowMillis)));
     }
 
-    private long computeWindowMillis(double watts, double limitWatts) {
-        return watts <= Math.max(0, limitWatts)
-                ? 0
-                : (long)
-                        Math.min((double) MAX_WINDOW_MILLIS, SPAN_MILLIS * watts / Math.max(1, limitWatts - stepWatts));
+    private long computeWindowMillis(Ramp ramp, double freeWatts) {
+        // A load that fits in one minute returns at once, and so has no time to decay.
+        if (ramp.watts() <= computeReleaseLimitWatts(freeWatts, 0)) {
+            return 0;
+        }
+        double evenWatts = computeReleaseLimitWatts(freeWatts, ramp.getPeakDecayWatts()) - ramp.stepWatts();
+        return (long) Math.min((double) MAX_WINDOW_MILLIS, SPAN_MILLIS * ramp.watts() / Math.max(1, evenWatts));
+    }
+
+    private double computeReleaseLimitWatts(double freeWatts, double decayWatts) {
+        return Math.min(
+                Math.max(RESERVED_FRACTION * (freeWatts - decayWatts), MIN_RESERVED_FRACTION * getShareWatts()),
+                Math.max(
+                        OWN_LIMIT_FRACTION * (getOwnLimitWatts() - decayWatts),
+                        MIN_RESERVED_FRACTION * getOwnLimitWatts()));
     }
 
     /** Sets the ramp and its excesses in {@code forecast}, which has the event's loads. */
     public void addRamp(ReturnForecast.Builder forecast) {
+        ReturnForecast loads = forecast.build();
         Ramp ramp = events.stream()
                 .filter(event -> !isOther(event) && event.getCancelMillis() != 0)
-                .map(RampBudget::getCancelRamp)
+                .map(Ramp::fromEvent)
                 .findAny()
-                .orElseGet(() -> getEndRamp(spec, (double) forecast.getFinalReturnWatts(), stepWatts));
-        double leaseWatts = new Ramp(
-                        0,
-                        ControlTiming.MAX_LEASE_STAGGER.toMillis(),
-                        (double) forecast.getPresentReturnWatts(),
-                        stepWatts)
-                .getPeakWatts();
+                .orElseGet(() -> Ramp.fromEnd(spec, loads));
+        double leaseLimitWatts = getLeaseLimitWatts((double) loads.getPresentReturnWatts());
+        double leaseWatts = selectLeaseRamp(loads, leaseLimitWatts).getPeakWatts();
         double freeWatts = Math.max(0, getShareWatts() - findOtherPeakWatts(ramp));
         forecast.setRampWattsPerMinute((long) ramp.getPeakWatts())
                 .setRampExcessWattsPerMinute(
                         (long) Math.max(0, ramp.getPeakWatts() - Math.min(freeWatts, getOwnLimitWatts())))
-                .setLeaseExcessWattsPerMinute(
-                        (long) Math.max(0, leaseWatts - getLeaseLimitWatts((double) forecast.getPresentReturnWatts())));
+                .setLeaseExcessWattsPerMinute((long) Math.max(0, leaseWatts - leaseLimitWatts));
     }
 
     /**
-     * Returns the stagger with which the leases of a load of {@code watts} may expire together with those of all other
-     * events, or 0 if the regular one suffices.
+     * Returns the stagger with which the leases of the present load of {@code forecast} may expire together with those of all
+     * other events, or 0 if the regular one suffices.
      */
-    public long computeLeaseStaggerMillis(double watts) {
-        long regularMillis = ControlTiming.LEASE_STAGGER.toMillis();
-        long requiredMillis = computeWindowMillis(watts, getLeaseLimitWatts(watts));
+    public long computeLeaseStaggerMillis(ReturnForecast forecast) {
+        double limitWatts = getLeaseLimitWatts((double) forecast.getPresentReturnWatts());
+        Ramp regular = createLeaseRamp(forecast, ControlTiming.LEASE_STAGGER.toMillis());
         // Regular leases expire in another order than a restore window returns devices, so the two rates can add up.
-        return 2 * requiredMillis <= regularMillis
+        Ramp doubled = regular.withWindow(regular.startMillis(), regular.windowMillis() / 2);
+        return doubled.getPeakWatts() <= limitWatts
                 ? 0
-                : Math.clamp(
-                        Math.ceilDiv(requiredMillis, MINUTE_MILLIS) * MINUTE_MILLIS,
-                        regularMillis,
-                        ControlTiming.MAX_LEASE_STAGGER.toMillis());
+                : selectLeaseRamp(forecast, limitWatts).windowMillis();
+    }
+
+    /** Returns the first stagger that keeps {@code limitWatts}, or else the best. A wider one begins earlier, within more decay. */
+    private static Ramp selectLeaseRamp(ReturnForecast forecast, double limitWatts) {
+        return LongStream.rangeClosed(
+                        ControlTiming.LEASE_STAGGER.toMinutes(), ControlTiming.MAX_LEASE_STAGGER.toMinutes())
+                .mapToObj(minuteCount -> createLeaseRamp(forecast, minuteCount * MINUTE_MILLIS))
+                .min(Comparator.comparingDouble(ramp -> Math.max(limitWatts, ramp.getPeakWatts())))
+                .orElseThrow();
+    }
+
+    /** Returns the expiry of the leases if the cell is lost at time 0, just before their renewal. */
+    private static Ramp createLeaseRamp(ReturnForecast forecast, long staggerMillis) {
+        return Ramp.fromPresent(forecast, 0).withWindow(MAX_CANCEL_MILLIS - staggerMillis, staggerMillis);
     }
 
     /** Returns {@code cancel} of {@code event} with its load and, if it is limited, with the first ramp that the budget permits. */
     EventSpec scheduleCancel(RegionEvent event, EventSpec cancel, long nowMillis) {
-        long watts = CommandTimes.getPlannedBeginMillis(event) > nowMillis
+        ReturnForecast forecast = CommandTimes.getPlannedBeginMillis(event) > nowMillis
                         && event.periods().superseded().isEmpty()
-                ? 0
-                : getPresentWatts(event);
+                ? ReturnForecast.getDefaultInstance()
+                : getPresentForecast(event);
         EventSpec.Builder scheduled =
-                cancel.toBuilder().clearCancelDelayMillis().setCancelReturnWatts(watts);
-        if (!cancel.getIsCancelRampLimited() || watts == 0) {
+                cancel.toBuilder().clearCancelDelayMillis().setCancelReturnWatts(forecast.getPresentReturnWatts());
+        if (!cancel.getIsCancelRampLimited() || forecast.getPresentReturnWatts() == 0) {
             return scheduled.build();
         }
-        var requested = new Ramp(nowMillis, cancel.getCancelRampMillis(), (double) watts, stepWatts);
-        List<Ramp> others = listOtherRamps(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0, 0));
-        double[] freeWatts = streamSpanStarts(new Ramp(nowMillis, MAX_CANCEL_MILLIS, 0, 0))
-                .mapToDouble(fromMillis -> getShareWatts() - sumSpanWatts(others, fromMillis))
+        Ramp requested = Ramp.fromPresent(forecast, nowMillis).withWindow(nowMillis, cancel.getCancelRampMillis());
+        Ramp longest = requested.withWindow(nowMillis, MAX_CANCEL_MILLIS);
+        List<Ramp> others = listOtherRamps(longest);
+        double shareWatts = getShareWatts() - sumRunningDecayWatts();
+        double[] freeWatts = longest.streamSpanStarts()
+                .mapToDouble(fromMillis -> shareWatts - sumSpanWatts(others, fromMillis))
                 .map(free -> Math.min(free, getOwnLimitWatts()))
                 .toArray();
         if (isPermitted(requested, freeWatts, nowMillis)) {
@@ -157,7 +137,16 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWa
                 .build();
     }
 
-    /** Returns the permitted ramp that ends first, or else the longest one. */
+    /** Returns the decay that begins if the other running events are cancelled too. No schedule could postpone it then. */
+    private double sumRunningDecayWatts() {
+        return events.stream()
+                .filter(event -> isOther(event) && event.isRunning())
+                .mapToDouble(
+                        event -> Ramp.fromPresent(getPresentForecast(event), 0).getPeakDecayWatts())
+                .sum();
+    }
+
+    /** Returns the permitted ramp that ends first, or else the one that exceeds the budget least. */
     private static Ramp findFirstRamp(Ramp requested, long staggerMillis, double[] freeWatts) {
         long nowMillis = requested.startMillis();
         // All events need the stagger to return. If leases expire before it has passed, none can wait for another.
@@ -165,31 +154,40 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWa
                 Math.max(requested.windowMillis(), 2 * staggerMillis > MAX_CANCEL_MILLIS ? staggerMillis : 0);
         for (long totalMillis = minWindowMillis; totalMillis < MAX_CANCEL_MILLIS; totalMillis += STEP_MILLIS) {
             for (long delayMillis = 0; delayMillis <= totalMillis - minWindowMillis; delayMillis += STEP_MILLIS) {
-                var ramp = new Ramp(
-                        nowMillis + delayMillis, totalMillis - delayMillis, requested.watts(), requested.stepWatts());
+                Ramp ramp = requested.withWindow(nowMillis + delayMillis, totalMillis - delayMillis);
                 if (isPermitted(ramp, freeWatts, nowMillis)) {
                     return ramp;
                 }
             }
         }
-        return new Ramp(nowMillis, MAX_CANCEL_MILLIS, requested.watts(), requested.stepWatts());
+        return LongStream.iterate(0, millis -> millis < MAX_CANCEL_MILLIS, millis -> millis + STEP_MILLIS)
+                .filter(delayMillis -> delayMillis == 0 || delayMillis <= MAX_CANCEL_MILLIS - minWindowMillis)
+                .mapToObj(delayMillis -> requested.withWindow(nowMillis + delayMillis, MAX_CANCEL_MILLIS - delayMillis))
+                .min(Comparator.comparingDouble(
+                        ramp -> streamExcessWatts(ramp, freeWatts, nowMillis).reduce(0, Math::max)))
+                .orElseThrow();
     }
 
-    /** @param freeWatts by span, from the one that starts a minute before {@code nowMillis} */
     private static boolean isPermitted(Ramp ramp, double[] freeWatts, long nowMillis) {
-        for (int index = (int) ((ramp.startMillis() - nowMillis) / STEP_MILLIS); index < freeWatts.length; index++) {
-            if (ramp.getSpanWatts(nowMillis - MINUTE_MILLIS + index * STEP_MILLIS) > Math.max(0, freeWatts[index])) {
-                return false;
-            }
-        }
-        return true;
+        return streamExcessWatts(ramp, freeWatts, nowMillis).allMatch(watts -> watts <= 0);
+    }
+
+    /**
+     * Streams by how much {@code ramp} exceeds the budget in each span from its first release on. No schedule lowers an earlier decay.
+     *
+     * @param freeWatts by span, from the one that starts a minute before {@code nowMillis}
+     */
+    private static DoubleStream streamExcessWatts(Ramp ramp, double[] freeWatts, long nowMillis) {
+        return IntStream.range((int) ((ramp.startMillis() - nowMillis) / STEP_MILLIS), freeWatts.length)
+                .mapToDouble(index -> ramp.getSpanWatts(nowMillis - MINUTE_MILLIS + index * STEP_MILLIS)
+                        - Math.max(0, freeWatts[index]));
     }
 
     /** Returns the event's part of the share if the leases of all events expire together. */
     private double getLeaseLimitWatts(double watts) {
         long otherWatts = events.stream()
                 .filter(this::isOther)
-                .mapToLong(RampBudget::getPresentWatts)
+                .mapToLong(event -> getPresentForecast(event).getPresentReturnWatts())
                 .sum();
         return Math.min(getOwnLimitWatts(), getShareWatts() / (1 + otherWatts / Math.max(1, watts)));
     }
@@ -197,25 +195,18 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWa
     /** Returns by how much the other events raise the peak of {@code ramp}. */
     private double findOtherPeakWatts(Ramp ramp) {
         double upperBoundWatts = sumOtherPeakWatts(ramp);
-        if (upperBoundWatts + ramp.getPeakWatts() <= getShareWatts()) {
+        double peakWatts = ramp.getPeakWatts();
+        if (upperBoundWatts + peakWatts <= getShareWatts()) {
             return upperBoundWatts;
         }
         List<Ramp> others = listOtherRamps(ramp);
-        return streamSpanStarts(ramp)
-                .mapToDouble(fromMillis ->
-                        ramp.getSpanWatts(fromMillis) + sumSpanWatts(others, fromMillis) - ramp.getPeakWatts())
+        return ramp.streamSpanStarts()
+                .mapToDouble(fromMillis -> ramp.getSpanWatts(fromMillis) + sumSpanWatts(others, fromMillis) - peakWatts)
                 .reduce(0, Math::max);
     }
 
     private double sumOtherPeakWatts(Ramp ramp) {
         return listOtherRamps(ramp).stream().mapToDouble(Ramp::getPeakWatts).sum();
-    }
-
-    private static LongStream streamSpanStarts(Ramp ramp) {
-        return LongStream.iterate(
-                ramp.startMillis() - MINUTE_MILLIS,
-                millis -> millis <= ramp.getEndMillis(),
-                millis -> millis + STEP_MILLIS);
     }
 
     private static double sumSpanWatts(List<Ramp> ramps, long fromMillis) {
@@ -229,48 +220,17 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec, double stepWa
     /** Returns the ramps of the other events that have a minute in common with {@code ramp}. */
     private List<Ramp> listOtherRamps(Ramp ramp) {
         return events.stream()
-                .filter(event -> isOther(event) && !event.wasFinishedBy(ramp.startMillis() - SPAN_MILLIS))
-                .map(event -> event.getCancelMillis() != 0
-                        ? getCancelRamp(event)
-                        : getEndRamp(
-                                event.getSpec(),
-                                (double) event.controllerState()
-                                        .getReturnForecast()
-                                        .getFinalReturnWatts(),
-                                getStepWatts(event)))
-                .filter(other -> other.startMillis() < ramp.getEndMillis() + SPAN_MILLIS
-                        && ramp.startMillis() < other.getEndMillis() + SPAN_MILLIS)
+                .filter(event ->
+                        isOther(event) && !event.wasFinishedBy(ramp.decay().startMillis() - SPAN_MILLIS))
+                .map(Ramp::fromEvent)
+                .filter(ramp::overlaps)
                 .toList();
     }
 
-    private static Ramp getCancelRamp(RegionEvent event) {
-        long startMillis = event.getCancelMillis() + event.getSpec().getCancelDelayMillis();
-        return new Ramp(
-                startMillis,
-                Math.max(0, event.getHardEndMillis() - startMillis),
-                (double) event.getSpec().getCancelReturnWatts(),
-                getStepWatts(event));
-    }
-
-    /** A controlled return may reach its highest rate at any time of the restore window. */
-    private static Ramp getEndRamp(EventSpec spec, double watts, double stepWatts) {
-        return new Ramp(
-                spec.getEndMillis(),
-                spec.getRestoreWindowMillis(),
-                watts
-                        * Math.max(SPAN_MILLIS, spec.getRestoreWindowMillis())
-                        / Math.max(SPAN_MILLIS, ReturnLimitShares.getMinWindowMillis(spec)),
-                stepWatts);
-    }
-
-    private static double getStepWatts(RegionEvent event) {
-        return (double) event.controllerState().getReturnForecast().getLargestGroupWatts();
-    }
-
-    private static long getPresentWatts(RegionEvent event) {
+    private static ReturnForecast getPresentForecast(RegionEvent event) {
         return event.assignedDevices().isEmpty()
-                ? 0
-                : event.controllerState().getReturnForecast().getPresentReturnWatts();
+                ? ReturnForecast.getDefaultInstance()
+                : event.controllerState().getReturnForecast();
     }
 
     private boolean isOther(RegionEvent event) {

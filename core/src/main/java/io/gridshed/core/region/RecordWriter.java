@@ -1,25 +1,14 @@
 package io.gridshed.core.region;
 
-import io.gridshed.core.device.CurtailedRecords;
-import io.gridshed.core.region.proto.CurtailedRecord;
+import io.gridshed.core.device.EarlierRecords;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.region.proto.SealedEventKey;
-import io.gridshed.core.selection.EventDesigns;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
+import io.gridshed.core.region.proto.EarlierRecord;
 
-/** Replaces device records in one entry, without changing whom a recent event's result pays. */
+/** Replaces device records in one entry, without changing whom an event's result pays. */
 final class RecordWriter {
-    /** An event's first result version, which later ones copy, is published long before this. */
-    private static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
-
     private final RegionData data;
     private final EntryContext context;
-    private @Nullable Map<String, RoaringBitmap> participantsByEventId;
+
     private boolean hasSavedScopes;
 
     RecordWriter(RegionData data, EntryContext context) {
@@ -34,9 +23,16 @@ final class RecordWriter {
                     || !stored.getSubstation().equals(record.getSubstation())) {
                 saveScopes();
             }
-            DeviceRecord earlier = CurtailedRecords.selectResultFields(stored);
-            if (!earlier.equals(CurtailedRecords.selectResultFields(record))) {
-                saveRecord(deviceIndex, earlier);
+            DeviceRecord earlier = EarlierRecords.selectResultFields(stored);
+            if (!earlier.equals(EarlierRecords.selectResultFields(record))) {
+                data.devices
+                        .getEarlierRecords()
+                        .addRecord(EarlierRecord.newBuilder()
+                                .setDeviceIndex(deviceIndex)
+                                .setEndLogIndex(context.logIndex())
+                                .setEndMillis(context.timeMillis())
+                                .setDevice(earlier)
+                                .build());
             }
         }
         data.devices.setRecord(deviceIndex, record);
@@ -52,52 +48,7 @@ final class RecordWriter {
         }
     }
 
-    private void saveRecord(int deviceIndex, DeviceRecord earlier) {
-        CurtailedRecords records = data.devices.getCurtailedRecords();
-        if (participantsByEventId == null) {
-            participantsByEventId = findRecentParticipants();
-            records.removeEvents(eventId -> data.events
-                    .getHistory()
-                    .findSummary(eventId)
-                    .map(this::isExpired)
-                    .orElse(true));
-        }
-        participantsByEventId.forEach((eventId, participants) -> {
-            if (participants.contains(deviceIndex)) {
-                records.addRecord(CurtailedRecord.newBuilder()
-                        .setEventId(eventId)
-                        .setDeviceIndex(deviceIndex)
-                        .setDevice(earlier)
-                        .build());
-            }
-        });
-    }
-
-    /** Returns both arms of each recent event, because controls are paid too. */
-    private Map<String, RoaringBitmap> findRecentParticipants() {
-        SealedEvents sealed = data.events.getHistory().getSealedEvents();
-        Map<String, RoaringBitmap> participants = new HashMap<>();
-        Stream.concat(
-                        data.events.getEvents().stream(),
-                        sealed.streamKeys(context.timeMillis() - RETENTION_MILLIS, Long.MAX_VALUE)
-                                .filter(SealedEventKey::getHasSelection)
-                                .map(sealed::loadEvent))
-                .filter(event -> isRecent(event) && !event.selectedDevices().isEmpty())
-                .forEach(event -> participants.put(
-                        event.getEventId(),
-                        RoaringBitmap.or(event.selectedDevices(), EventDesigns.findCandidates(event.design()))));
-        return participants;
-    }
-
-    private boolean isRecent(RegionEvent event) {
-        return hasBegun(event) && !isExpired(event);
-    }
-
     private boolean hasBegun(RegionEvent event) {
         return CommandTimes.getPlannedBeginMillis(event) <= context.timeMillis();
-    }
-
-    private boolean isExpired(RegionEvent event) {
-        return event.getHardEndMillis() + RETENTION_MILLIS < context.timeMillis();
     }
 }

@@ -125,7 +125,7 @@ final class RegionData {
             case FEEDER_LIMITS -> feederLimits.putLimits(part.getFeederLimits());
             case PARTIAL_ENTRY -> fragments.restoreEntry(part.getPartialEntry());
             case IMPORTED_COHORT -> importedPeriods.restoreCohort(part.getImportedCohort());
-            case CURTAILED_RECORD -> devices.getCurtailedRecords().addRecord(part.getCurtailedRecord());
+            case EARLIER_RECORD -> devices.getEarlierRecords().addRecord(part.getEarlierRecord());
             case SCOPE_RECORD -> devices.getScopeRecords().putRecord(part.getScopeRecord());
             case DECISION_COPY -> decisionCopies.addCopy(part.getDecisionCopy());
             case HEADER, IS_END, PART_NOT_SET ->

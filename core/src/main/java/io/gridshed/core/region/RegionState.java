@@ -67,12 +67,6 @@ public interface RegionState {
      */
     RoaringBitmap filterEligibleDevices(EventSpec spec, RoaringBitmap candidates, long timeMillis);
 
-    /** The caller must not modify the result. */
-    RoaringBitmap getExemptDevices();
-
-    /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
-    RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices);
-
     /** Returns {@link #filterEligibleDevices} of the event's whole scope. */
     default RoaringBitmap findEligibleDevices(EventSpec spec, long timeMillis) {
         return filterEligibleDevices(spec, findDevicesInScope(spec.getScope(), new RoaringBitmap()), timeMillis);

@@ -325,12 +325,11 @@ public final class RegionStateMachine implements RegionState {
                 published, devices.filterByFlag(DeviceField.IS_OWNED, published, /* isSet= */ false));
     }
 
-    @Override
     public RoaringBitmap getExemptDevices() {
         return data.restrictions.getExemptDevices();
     }
 
-    @Override
+    /** Returns a new bitmap of the {@code devices} opted out locally, standing, or for {@code eventId}, which may be empty. */
     public RoaringBitmap findOptedOutDevices(String eventId, RoaringBitmap devices) {
         RoaringBitmap optedOut = data.restrictions.findOptedOutDevices(eventId, devices);
         optedOut.or(RoaringBitmap.and(devices, data.restrictions.findEndedOptOuts(eventId)));
@@ -347,6 +346,11 @@ public final class RegionStateMachine implements RegionState {
     /** Returns the devices that a restriction covers, or nothing if it is unknown, removed or past its end. */
     public Optional<RoaringBitmap> findRestrictedDevices(String restrictionId) {
         return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::devices);
+    }
+
+    /** Returns the restriction with its homes and its unowned devices, but without the devices that it covers. */
+    public Optional<Restriction> findRestriction(String restrictionId) {
+        return data.restrictions.findRestriction(restrictionId).map(ActiveRestriction::restriction);
     }
 
     /** Returns a new bitmap of the {@code candidates} that any restriction covers. */

@@ -1,6 +1,7 @@
 package io.gridshed.core.region;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.gridshed.core.dispatch.proto.ControllerState;
 import io.gridshed.core.dispatch.proto.EventDesign;
 import io.gridshed.core.format.Bitmaps;
@@ -307,6 +308,25 @@ final class RoundApplier {
                 changed.event().assignedDevices().getCardinality(),
                 round.getMeasurement());
         EventDesign design = EventDesigns.applyRound(tracked.event().design(), round, context.logIndex());
-        return changed.withRound(appliedRound, design, createControllerState(tracked.event()));
+        return changed.withRound(
+                appliedRound,
+                markRestrictedCandidates(tracked.event(), design),
+                createControllerState(tracked.event()));
+    }
+
+    /** No round selects a control, so only this checks the eligibility for which a control is paid. */
+    private EventDesign markRestrictedCandidates(RegionEvent event, EventDesign design) {
+        RoaringBitmap candidates;
+        if (round.hasDesign()
+                || event.rounds().getLast().change().timeMillis() < new CommandTimes(event).getStartMillis()) {
+            candidates = EventDesigns.findCandidates(design);
+        } else {
+            candidates = Bitmaps.decodeBitmap(design.getRestrictedCandidates());
+            candidates.or(EventDesigns.findCandidates(round.getLateDesign()));
+        }
+        RoaringBitmap restricted = Eligibility.findRestrictedDevices(data, event.getEventId(), candidates);
+        return design.toBuilder()
+                .setRestrictedCandidates(restricted.isEmpty() ? ByteString.EMPTY : Bitmaps.encodeBitmap(restricted))
+                .build();
     }
 }

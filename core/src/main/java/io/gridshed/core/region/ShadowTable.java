@@ -31,6 +31,9 @@ public interface ShadowTable {
     /** Returns when a curtailment ends if its lease is renewed: at the device's restore time or its program's limit. For an event's release, returns its time. */
     long getCurtailmentEndMillis(int deviceIndex);
 
+    /** Returns how long the lease of a curtailment lasts from its command or renewal. */
+    long getLeaseMillis(int deviceIndex);
+
     /** Returns when the device reaches its program's duration limit, or {@code Long.MAX_VALUE} if the state has none. */
     long getLimitEndMillis(int deviceIndex);
 }

@@ -56,6 +56,15 @@ final class ShadowView implements ShadowTable {
     }
 
     @Override
+    public long getLeaseMillis(int deviceIndex) {
+        Shadow shadow = getShadow(deviceIndex);
+        return data.get()
+                .events
+                .getOffsets(shadow.getEventId())
+                .getLeaseEndMillis(shadow.getEventId(), deviceIndex, 0, shadow.getLeaseStaggerMillis());
+    }
+
+    @Override
     public long getLimitEndMillis(int deviceIndex) {
         return Eligibility.getLimitEndMillis(getShadow(deviceIndex));
     }

@@ -1,10 +1,11 @@
 package io.gridshed.core.results;
 
 import io.gridshed.core.device.DeviceIdTable;
-import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.region.proto.DeviceRecord;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -20,26 +21,26 @@ final class EventHomes {
     private final Int2IntMap nextDevices = new Int2IntOpenHashMap();
 
     /** @param otherDevices each joins its home if one of {@code devices} is in it */
-    EventHomes(DeviceRegistry registry, String eventId, RoaringBitmap devices, RoaringBitmap otherDevices) {
+    EventHomes(ParticipantRecords records, RoaringBitmap devices, RoaringBitmap otherDevices) {
         nextDevices.defaultReturnValue(NO_DEVICE);
         allDevices = devices.clone();
         var homeIds = new DeviceIdTable();
         var lastDevices = new IntArrayList();
-        IntStream.concat(devices.stream(), RoaringBitmap.andNot(otherDevices, devices).stream())
-                .forEachOrdered(deviceIndex -> {
-                    String homeId =
-                            registry.getCurtailedRecord(eventId, deviceIndex).getHomeId();
-                    int homeIndex = homeId.isEmpty() ? DeviceIdTable.NOT_FOUND : homeIds.findIndex(homeId);
-                    if (homeIndex != DeviceIdTable.NOT_FOUND) {
-                        nextDevices.put(lastDevices.set(homeIndex, deviceIndex), deviceIndex);
-                        allDevices.add(deviceIndex);
-                    } else if (devices.contains(deviceIndex)) {
-                        firstDevices.add(deviceIndex);
-                        if (!homeId.isEmpty()) {
-                            lastDevices.add(homeIds.addId(homeId), deviceIndex);
-                        }
-                    }
-                });
+        ObjIntConsumer<DeviceRecord> addDevice = (record, deviceIndex) -> {
+            String homeId = record.getHomeId();
+            int homeIndex = homeId.isEmpty() ? DeviceIdTable.NOT_FOUND : homeIds.findIndex(homeId);
+            if (homeIndex != DeviceIdTable.NOT_FOUND) {
+                nextDevices.put(lastDevices.set(homeIndex, deviceIndex), deviceIndex);
+                allDevices.add(deviceIndex);
+            } else if (devices.contains(deviceIndex)) {
+                firstDevices.add(deviceIndex);
+                if (!homeId.isEmpty()) {
+                    lastDevices.add(homeIds.addId(homeId), deviceIndex);
+                }
+            }
+        };
+        records.forEachRecord(devices, addDevice);
+        records.forEachRecord(RoaringBitmap.andNot(otherDevices, devices), addDevice);
     }
 
     RoaringBitmap getFirstDevices() {

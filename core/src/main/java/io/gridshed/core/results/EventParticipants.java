@@ -16,7 +16,6 @@ import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.Precooling;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.proto.DeviceRecord;
-import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.EventFacts;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
@@ -26,13 +25,13 @@ import io.gridshed.core.verification.UnitSpan;
 import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import io.gridshed.protocol.message.MeteringKind;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -54,7 +53,8 @@ public final class EventParticipants implements ParticipantPages {
     private final RoaringBitmap separatedDevices;
     private final EventCommands commands;
     private final EventUnits units;
-    private final IntPredicate isInTreatedHome;
+    private final ParticipantRecords records;
+    private final TreatedHomes treatedHomes;
     private final ImmutableListMultimap<Integer, Integer> strataByPage;
     private final IntervalOwnership ownership;
     private final List<IntervalRange> creditedIntervals;
@@ -87,15 +87,16 @@ public final class EventParticipants implements ParticipantPages {
         facts = parameters.resolveEventFacts();
 
         strata = Strata.fromDesign(event.design());
-        treated = event.selectedDevices();
-        participants = parameters.method() == BaselineMethod.CONTROL_GROUP
-                ? RoaringBitmap.or(treated, strata.getCandidates())
-                : treated;
+        EventArms arms = EventArms.findArms(event, strata, parameters.method());
+        treated = arms.treated();
+        participants = arms.participants();
         separatedDevices = ScopeStrata.findSeparatedDevices(strata, treated, otherEvents, registry, parameters);
         ownership = new IntervalOwnership(event, otherEvents, participants, parameters);
         commands = new EventCommands(event, parameters);
         units = new EventUnits(registry.getUnits(), strata);
-        isInTreatedHome = strata.createTreatedHomeFilter(registry.getUnits().getHomes(), treated);
+        records = new ParticipantRecords(event, strata, registry);
+
+        treatedHomes = new TreatedHomes(registry, strata, records, treated);
         strataByPage = DevicePages.indexByPage(
                 IntStream.range(0, strata.getStratumCount()).boxed().toList(), strata::getMembers);
     }
@@ -135,6 +136,7 @@ public final class EventParticipants implements ParticipantPages {
     public HashCode hashDerivedInputs() {
         Hasher hasher = Hashing.sha256().newHasher().putUnencodedChars(creditedIntervals.toString());
         separatedDevices.forEach((int deviceIndex) -> hasher.putInt(deviceIndex));
+        hasher.putInt(participants.getCardinality());
         return hasher.hash();
     }
 
@@ -162,24 +164,27 @@ public final class EventParticipants implements ParticipantPages {
         previousRows.forEach(row -> previous[row.participant().deviceIndex() - firstIndex] = row.participant());
 
         Map<Integer, DeviceTimeline> timelines = ownership.buildTimelines(firstIndex);
+        Int2ObjectMap<DeviceRecord> pageRecords = records.readPage(participants, firstIndex);
         List<Participant> page = new ArrayList<>();
         forEachSlot(
                 participants,
                 firstIndex,
                 slot -> page.add(createParticipant(
                         firstIndex + slot,
+                        pageRecords.get(firstIndex + slot),
                         stratumIndexes[slot],
                         histories[slot],
                         timelines.get(slot),
                         previous[slot])));
         page.removeIf(device -> !device.treated()
                 && previous[device.deviceIndex() - firstIndex] == null
-                && isInTreatedHome.test(device.deviceIndex()));
+                && treatedHomes.containsDevice(device));
         return page;
     }
 
     private Participant createParticipant(
             int deviceIndex,
+            DeviceRecord record,
             int stratum,
             String history,
             @Nullable DeviceTimeline timeline,
@@ -193,7 +198,7 @@ public final class EventParticipants implements ParticipantPages {
                 facts.findFirstInterval(stratum));
         IntervalOwnership.Shares shares = ownership.divideIntervals(member, timeline);
         String metering = previous == null ? null : previous.metering();
-        DeviceRecord record = registry.getCurtailedRecord(event.getEventId(), deviceIndex);
+
         List<IntervalRange> unowned = listUnownedIntervals(deviceIndex);
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalRange> excluded = mergeRanges(Iterables.concat(shares.excludedIntervals(), unowned));

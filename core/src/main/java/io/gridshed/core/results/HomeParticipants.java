@@ -5,9 +5,10 @@ import static io.gridshed.core.verification.Verifier.PAGE_SIZE;
 
 import com.google.common.collect.Iterables;
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.device.OwnershipPeriods;
 import io.gridshed.core.dispatch.Strata;
 import io.gridshed.core.region.RegionEvent;
-import io.gridshed.core.verification.BaselineMethod;
+import io.gridshed.core.region.proto.DeviceRecord;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.IntervalShare;
 import io.gridshed.core.verification.Participant;
@@ -16,6 +17,9 @@ import io.gridshed.core.verification.UnitSpan;
 import io.gridshed.core.verification.VerificationParameters;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +41,8 @@ public final class HomeParticipants implements ParticipantPages {
     private final VerificationParameters parameters;
     private final Strata strata;
     private final EventUnits units;
+    private final ParticipantRecords records;
+    private final RoaringBitmap treated;
     private final EventHomes homes;
     private final EventCommands commands;
     private final IntervalOwnership ownership;
@@ -59,13 +65,12 @@ public final class HomeParticipants implements ParticipantPages {
         strata = Strata.fromDesign(event.design());
         units = new EventUnits(registry.getUnits(), strata);
         commands = new EventCommands(event, parameters);
-        RoaringBitmap treated = event.selectedDevices();
+        EventArms arms = EventArms.findArms(event, strata, parameters.method());
+        treated = arms.treated();
+        records = new ParticipantRecords(event, strata, registry);
         homes = new EventHomes(
-                registry,
-                event.getEventId(),
-                parameters.method() == BaselineMethod.CONTROL_GROUP
-                        ? RoaringBitmap.or(treated, strata.getCandidates())
-                        : treated,
+                records,
+                arms.participants(),
                 RoaringBitmap.or(
                         otherEvents.stream().map(RegionEvent::selectedDevices).iterator()));
         ownership = new IntervalOwnership(event, otherEvents, homes.getAllDevices(), parameters);
@@ -83,11 +88,19 @@ public final class HomeParticipants implements ParticipantPages {
 
     @Override
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
-        List<Participant> page = new ArrayList<>();
+        var firstDevices = new IntArrayList();
         DevicePages.forEachSlot(
-                homes.getFirstDevices(),
-                pageIndex * PAGE_SIZE,
-                slot -> page.add(createParticipant(pageIndex * PAGE_SIZE + slot)));
+                homes.getFirstDevices(), pageIndex * PAGE_SIZE, slot -> firstDevices.add(pageIndex * PAGE_SIZE + slot));
+        int[] representatives =
+                firstDevices.intStream().map(this::findRepresentative).toArray();
+        Int2ObjectMap<DeviceRecord> pageRecords = new Int2ObjectOpenHashMap<>();
+        records.forEachRecord(
+                RoaringBitmap.bitmapOfUnordered(representatives.clone()),
+                (record, deviceIndex) -> pageRecords.put(deviceIndex, record));
+        List<Participant> page = new ArrayList<>();
+        for (int index = 0; index < representatives.length; index++) {
+            page.add(createParticipant(firstDevices.getInt(index), pageRecords.get(representatives[index])));
+        }
         return page;
     }
 
@@ -123,10 +136,40 @@ public final class HomeParticipants implements ParticipantPages {
                 + strata.getStratumCount() * substrata.computeIfAbsent(substratum, _ -> substrata.size());
     }
 
-    private Participant createParticipant(int firstIndex) {
+    /** Returns the device whose feeder and program the home's row has: its first treated one, or else its first. */
+    private int findRepresentative(int firstIndex) {
+        return IntStream.of(homes.listDevices(firstIndex))
+                .filter(treated::contains)
+                .findFirst()
+                .orElse(firstIndex);
+    }
+
+    /** Returns the intervals in which this region had none of {@code devices}, and another may have the whole meter. */
+    private List<IntervalRange> listUnownedIntervals(int[] devices) {
+        if (IntStream.of(devices)
+                .mapToObj(registry::getOwnershipPeriods)
+                .anyMatch(OwnershipPeriods.ALWAYS_LOCAL::equals)) {
+            return List.of();
+        }
+        IntervalRange measured = parameters.computeMeasuredRange();
+        return EventParticipants.mergeRanges(IntStream.range(measured.start(), measured.end())
+                .filter(offset -> IntStream.of(devices)
+                        .noneMatch(deviceIndex -> registry.isOwnedAt(
+                                        deviceIndex,
+                                        parameters.computeIntervalStart(offset).toEpochMilli())
+                                || registry.isOwnedAt(
+                                        deviceIndex,
+                                        parameters
+                                                        .computeIntervalStart(offset + 1)
+                                                        .toEpochMilli()
+                                                - 1)))
+                .mapToObj(offset -> new IntervalRange(offset, offset + 1))
+                .toList());
+    }
+
+    private Participant createParticipant(int firstIndex, DeviceRecord record) {
         int[] devices = homes.listDevices(firstIndex);
-        int[] selected =
-                IntStream.of(devices).filter(event.selectedDevices()::contains).toArray();
+        int[] selected = IntStream.of(devices).filter(treated::contains).toArray();
         int stratum = strataByFirstDevice.get(firstIndex);
         var member = new IntervalOwnership.Member(
                 registry.getDeviceId(firstIndex),
@@ -140,7 +183,8 @@ public final class HomeParticipants implements ParticipantPages {
         List<IntervalRange> lost = member.isTreated() ? creditedIntervals : List.of();
         List<IntervalShare> intervalShares = new ArrayList<>(shares.intervalShares());
         ownership.addExclusions(lost, intervalShares);
-        var record = registry.getCurtailedRecord(event.getEventId(), member.isTreated() ? selected[0] : firstIndex);
+        List<IntervalRange> unowned = listUnownedIntervals(devices);
+        ownership.addExclusions(unowned, intervalShares);
         return new Participant(
                 member.deviceId(),
                 firstIndex,
@@ -150,7 +194,7 @@ public final class HomeParticipants implements ParticipantPages {
                 stratum,
                 member.isTreated(),
                 commands.describeDevices(selected),
-                EventParticipants.mergeRanges(Iterables.concat(shares.excludedIntervals(), pauses, lost)),
+                EventParticipants.mergeRanges(Iterables.concat(shares.excludedIntervals(), pauses, lost, unowned)),
                 Participant.PREMISES_METERING,
                 shares.handoverSeconds(),
                 intervalShares,

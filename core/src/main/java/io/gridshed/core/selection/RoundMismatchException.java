@@ -14,7 +14,7 @@ public final class RoundMismatchException extends IllegalStateException {
                 + derivedChecksum + " from table_log_index="
                 + compact.getDerivation().getTableLogIndex()
                 + ". Its state differs from the proposer's: see \"A node stops at a round's checksum\" in"
-                + " docs/runbooks.md");
+                + " docs/tasks/runbooks.md");
         this.derivedChecksum = derivedChecksum;
     }
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 
-/** A key within a {@link RecordTable}: numbers, and then at most one text. Keys sort by their components. */
+/** A key within a {@link RecordTable}: numbers, and at most one text. Keys sort by their components. */
 public record RecordKey(byte[] bytes) {
     public static final RecordKey MIN = new RecordKey(new byte[0]);
     /** Exceeds every text, and every key whose first number is below {@link Long#MAX_VALUE}. */
@@ -25,6 +25,10 @@ public record RecordKey(byte[] bytes) {
 
     public RecordKey appendText(String text) {
         return new RecordKey(Bytes.concat(bytes, text.getBytes(UTF_8)));
+    }
+
+    public RecordKey appendNumbers(long... numbers) {
+        return new RecordKey(Bytes.concat(bytes, fromNumbers(numbers).bytes));
     }
 
     /** Returns the lowest key above this one. */

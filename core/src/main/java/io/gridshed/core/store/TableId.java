@@ -33,6 +33,8 @@ public enum TableId {
     SMALL_EVENT_PAGES(14),
     /** Device index, end time, event number: {@code SealedEventPage} of a small event, with only that device. */
     SMALL_EVENT_DEVICES(15),
+    /** Device index, log index: {@code EarlierRecord}. */
+    EARLIER_RECORDS(16),
 
     // The center's state.
     /** Request identifier: {@code Decision}. */
@@ -71,6 +73,8 @@ public enum TableId {
     HOME_METERS(51),
     /** Account identifier, a zero byte, the identifier of a meter that the account has or had: that identifier. */
     ACCOUNT_METERS(52),
+    /** Home identifier, a zero byte, time, device index: {@code HomeChange}. */
+    HOME_CHANGES(53),
 
     // The center's payments.
     /** Program: {@code RateList}. */

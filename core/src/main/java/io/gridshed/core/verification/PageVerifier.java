@@ -124,6 +124,9 @@ final class PageVerifier {
         if (participant.hasContradictedMeters()) {
             device.flags.add(ResultFlag.CONTRADICTED_DEVICE_METERS);
         }
+        if (participant.hasSharedMeter()) {
+            device.flags.add(ResultFlag.SEVERAL_REGIONS);
+        }
         if (participant.hasRuntimeMetering()) {
             device.flags.add(ResultFlag.ESTIMATED_FROM_RUNTIME);
         }

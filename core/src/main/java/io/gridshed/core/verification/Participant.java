@@ -47,6 +47,9 @@ public record Participant(
     /** The {@code metering} of a home whose devices report more energy than its revenue meter. */
     public static final String CONTRADICTED_METERING = "premises_contradicts_devices";
 
+    /** The {@code metering} of a treated home whose revenue meter is shared with another region's devices. Their own meters pay it. */
+    public static final String SHARED_METERING = "premises_in_several_regions";
+
     /** Describes a metered device that no control log knows, such as one from a readings file. */
     public static Participant createUnregistered(
             String deviceId, int deviceIndex, String deviceType, int stratum, boolean isTreated) {
@@ -108,6 +111,10 @@ public record Participant(
 
     public boolean hasContradictedMeters() {
         return CONTRADICTED_METERING.equals(metering);
+    }
+
+    public boolean hasSharedMeter() {
+        return SHARED_METERING.equals(metering);
     }
 
     public UnitSpan resolveUnit() {

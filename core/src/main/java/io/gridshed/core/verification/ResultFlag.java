@@ -39,7 +39,9 @@ public enum ResultFlag {
     /** The device has neither controls nor history, and its baseline is its mean in the hour before the event. */
     METER_BEFORE,
     /** The home's devices report more energy in the window than its revenue meter does. */
-    CONTRADICTED_DEVICE_METERS;
+    CONTRADICTED_DEVICE_METERS,
+    /** Several regions had devices of the home, so its revenue meter is treated as missing. Payments use its device meters. */
+    SEVERAL_REGIONS;
 
     private final String externalName = EnumNames.formatConstant(this);
 

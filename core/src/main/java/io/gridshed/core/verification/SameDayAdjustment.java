@@ -6,6 +6,7 @@ import static io.gridshed.core.verification.ProfileBuilder.PROFILE_SCALE;
 import com.google.common.math.LongMath;
 import io.gridshed.core.verification.DayMatchingRule.Adjustment;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,13 @@ record SameDayAdjustment(long multiplier, long addend, long divisor, String desc
                 yield new SameDayAdjustment(
                         intervalCount, actual - expected, divisor, "add " + formatFraction(actual - expected, divisor));
             }
-            case Adjustment.UnboundedRatio _ -> expected <= 0 ? null : createRatio(actual, expected);
+            case Adjustment.UnboundedRatio _ -> {
+                // Exports cancel consumption in the sums, so the ratio could have any size and either sign.
+                boolean hasExports = calendar.parameters.resolveMethodVersion() >= 4
+                        && IntStream.range(adjustmentStart, calendar.positionCount)
+                                .anyMatch(position -> profile[position] < 0 || readings[position] < 0);
+                yield expected <= 0 || hasExports ? null : createRatio(actual, expected);
+            }
             case Adjustment.BoundedRatio(int minimumPercent, int maximumPercent) -> {
                 if (expected <= 0) {
                     yield null;

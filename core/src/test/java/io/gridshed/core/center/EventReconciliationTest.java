@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridshed.core.center.proto.AmendEvent;
 import io.gridshed.core.center.proto.CancelEvents;
+import io.gridshed.core.center.proto.CellIdentity;
 import io.gridshed.core.center.proto.CreateEvent;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.EventRecord;
@@ -91,6 +92,25 @@ class EventReconciliationTest {
 
         assertThat(center.getCell("north").getEvents()).noneMatch(RegionEvent::isRunning);
         assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
+    }
+
+    @Test
+    void refusesAnAmendAfterARegionalCancelThatOnlyTheArchiveHad() {
+        center.applyLocalAction(
+                "north",
+                LocalAction.newBuilder().setCancel(LocalCancel.newBuilder().addEventIds("E1")));
+        List<SnapshotPart> backup = center.getCell("north").captureSnapshot().toList();
+        Decision amend = amendEvent(AmendEvent.newBuilder().setTargetWatts(100));
+
+        CellIdentity.Builder restored = center.restoreCell("north", backup).toBuilder();
+        restored.addAllUnmergedCancels(center.getCell("north").getAuditRecords(0, 1));
+        center.submitRequest(OperatorRequest.newBuilder().setRebuildCell(restored));
+        center.sendEpoch("north");
+        center.deliverAllItems();
+        center.deliverEvents("north");
+
+        assertThat(center.getProgress(amend).refusedRegions()).containsExactly("north");
+        assertThat(getEvent().getTargetWatts()).isEqualTo(200);
     }
 
     @Test

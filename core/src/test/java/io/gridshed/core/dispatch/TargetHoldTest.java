@@ -129,24 +129,24 @@ class TargetHoldTest {
     void handsOverToAnEmergencyAfterAnAmendMakesItsStartTheEndUnderAProgramWithARest(boolean amendsStart) {
         enrollDevices(200);
         putProgram(Program.newBuilder().setMinRestMillis(DAY_MILLIS).setMaxEventDurationMillis(1_800_000));
-        long handoverMillis = region.nowMillis + 100_000;
+        long preemptionMillis = region.nowMillis + 100_000;
         EventSpec.Builder running =
-                region.createSpec("running", 97, 50).setEndMillis(handoverMillis + (amendsStart ? 0 : 100_000));
+                region.createSpec("running", 97, 50).setEndMillis(preemptionMillis + (amendsStart ? 0 : 100_000));
         region.dispatchEvent(running);
         EventSpec.Builder emergency =
-                region.createSpec("emergency", 170, 95).setStartMillis(handoverMillis + (amendsStart ? 100_000 : 0));
+                region.createSpec("emergency", 170, 95).setStartMillis(preemptionMillis + (amendsStart ? 100_000 : 0));
         region.dispatchEvent(emergency);
         runRounds(1, 200);
         RegionEvent unamended = region.getEvent("emergency");
         long unamendedLogIndex = region.state.getAppliedIndex();
         region.dispatchEvent(
                 amendsStart
-                        ? emergency.setRevision(2).setStartMillis(handoverMillis)
-                        : running.setRevision(2).setEndMillis(handoverMillis));
+                        ? emergency.setRevision(2).setStartMillis(preemptionMillis)
+                        : running.setRevision(2).setEndMillis(preemptionMillis));
 
         assertThat(runRounds(12, 200).subList(8, 12)).containsOnly(170);
         RegionEvent event = region.getEvent("emergency");
-        long beginMillis = handoverMillis - 20_000;
+        long beginMillis = preemptionMillis - 20_000;
         assertThat(new CommandTimes(event).getBeginMillis(event.changes().getFirst()))
                 .isEqualTo(beginMillis);
         assertThat(unamended.assignedDevices().stream().mapToObj(region.state.getShadows()::getDesiredState))
@@ -160,7 +160,7 @@ class TargetHoldTest {
 
     @ParameterizedTest
     @CsvSource({"0, 170", "86400000, 83"})
-    void takesWhatTheProgramAllowsAndShowsTheRestAsShortfallAfterAnOutageAtAHandover(
+    void takesWhatTheProgramAllowsAndShowsTheRestAsShortfallAfterAnOutageAtAPreemption(
             long restMillis, int expectedCount) {
         enrollDevices(200);
         putProgram(Program.newBuilder().setMinRestMillis(restMillis));

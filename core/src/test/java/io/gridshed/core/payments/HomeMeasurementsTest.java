@@ -19,13 +19,18 @@ class HomeMeasurementsTest {
     private static final String PROGRAM = "default";
 
     @ParameterizedTest
-    @CsvSource({"1000, 1000, 1000", "1000, 1200, 1000", "0, 1200, 1200", "1000, 0, 1000", "-300, -200, -300"})
-    void countsThePremisesMeterOfAHomeInTwoRegionsOnce(long firstShedWh, long secondShedWh, long expectedWh) {
+    @CsvSource({
+        "premises, premises, 2200",
+        "premises_in_several_regions, premises, 700",
+        "premises_in_several_regions, premises_in_several_regions, 700"
+    })
+    void paysAHomeWithASharedMeterFromItsDeviceRows(String firstMetering, String secondMetering, long expectedWh) {
         var measurements = new HomeMeasurements(List.of(
                 Rate.newBuilder().setProgram(PROGRAM).setIsPremisesSource(true).build()));
-        for (ResultRow row :
-                List.of(createPremisesRow("north-1", firstShedWh), createPremisesRow("south-1", secondShedWh))) {
-            measurements.addParticipant(row.participant(), PROGRAM, 0);
+        for (ResultRow row : List.of(
+                createPremisesRow("north-1", firstMetering, 1000),
+                createPremisesRow("south-1", secondMetering, 1200))) {
+            measurements.addParticipant(row.participant(), PROGRAM, 350);
             measurements.addPremisesRow(row);
         }
 
@@ -39,8 +44,7 @@ class HomeMeasurementsTest {
                 .containsExactly(expectedWh);
     }
 
-    /** Returns a control row if {@code shedWh} is 0. */
-    private static ResultRow createPremisesRow(String deviceId, long shedWh) {
+    private static ResultRow createPremisesRow(String deviceId, String metering, long shedWh) {
         var home = new Participant(
                 deviceId,
                 0,
@@ -48,10 +52,10 @@ class HomeMeasurementsTest {
                 "",
                 Participant.HOME_TYPE,
                 0,
-                shedWh != 0,
+                /* treated= */ true,
                 "",
                 List.of(),
-                Participant.PREMISES_METERING,
+                metering,
                 0,
                 List.of(),
                 List.of(),

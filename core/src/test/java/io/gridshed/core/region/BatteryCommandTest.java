@@ -21,7 +21,7 @@ class BatteryCommandTest {
         region.startEvent("E1", 0);
 
         var discharge = (Action.BatteryDischarge) region.getDesiredState(0).action();
-        assertThat(Files.readString(Path.of("../docs/device-protocol.md")))
+        assertThat(Files.readString(Path.of("../docs/reference/device-protocol.md")))
                 .contains(discharge.powerWatts() + " means the enrolled `rated_kw`");
     }
 }

@@ -34,7 +34,7 @@ class PrecoolingTest {
         IntStream.rangeClosed(11, 29).forEach(minute -> region.advanceTo(toMillis(minute)));
         assertThat(region.getDesiredState(0).expiresAtMillis()).isEqualTo(toMillis(30));
 
-        region.advanceTo(toMillis(30) - ControlTiming.HANDOVER_LEAD.toMillis());
+        region.advanceTo(toMillis(30) - ControlTiming.PREEMPTION_LEAD_TIME.toMillis());
 
         assertThat(region.getDesiredState(0).action()).isEqualTo(new Action.SetpointOffset(20));
         assertThat(region.getDesiredState(0).notBeforeMillis()).isEqualTo(toMillis(30));

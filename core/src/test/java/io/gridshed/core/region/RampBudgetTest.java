@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.gridshed.core.dispatch.proto.ControllerState;
+import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.proto.EventPhase;
 import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.protocol.message.Action;
@@ -116,7 +117,9 @@ class RampBudgetTest {
                         .setRampShareWattsPerMinute(1000L * DEVICES_PER_MINUTE)
                         .build());
 
-        assertThat(Duration.ofMillis(budget.computeWindowMillis(5e6)))
+        assertThat(Duration.ofMillis(budget.computeWindowMillis(ReturnForecast.newBuilder()
+                        .setFinalReturnWatts(5_000_000)
+                        .build())))
                 .isBetween(Duration.ofMinutes(5), Duration.ofMinutes(6));
     }
 
@@ -129,7 +132,9 @@ class RampBudgetTest {
         assertThat(countPeakMinute()).isGreaterThan(DEVICES_PER_MINUTE);
         long staggerMillis = new RampBudget(
                         region.state.getEvents(), region.getEvent("E1").getSpec())
-                .computeLeaseStaggerMillis(75e6);
+                .computeLeaseStaggerMillis(ReturnForecast.newBuilder()
+                        .setPresentReturnWatts(75_000_000)
+                        .build());
 
         region.applyRound(region.planRound("E1", new RoaringBitmap(), new RoaringBitmap())
                 .setControllerState(ControllerState.newBuilder().setLeaseStaggerMillis(staggerMillis)));

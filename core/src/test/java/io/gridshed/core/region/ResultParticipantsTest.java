@@ -10,8 +10,11 @@ import io.gridshed.core.region.proto.AdoptDevices;
 import io.gridshed.core.region.proto.EventScope;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.ReleaseDevices;
+import io.gridshed.core.region.proto.RestrictionKind;
+import io.gridshed.core.region.proto.RoundEntry;
 import io.gridshed.core.region.proto.TransferRecord;
 import io.gridshed.core.results.EventWindow;
+import io.gridshed.core.selection.SurveyCells;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.IntervalRange;
 import io.gridshed.core.verification.Participant;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -257,6 +261,20 @@ class ResultParticipantsTest {
         assertThat(listCreditedMinutes("B")).containsExactly(6, 7, 8, 9);
     }
 
+    /** A ramp starts no curtailment, so the device continues that of A. */
+    @Test
+    void creditsTheFirstEventWhileADeviceThatMissedItsDisplacementFollowsTheRamp() {
+        startEvent(createTimedSpec("A", 0, 10));
+        advanceTo(toMillis(3));
+        startEvent(createTimedSpec("B", 3, 60).setPriority(9));
+        region.deliverEvent(
+                createTimedSpec("B", 3, 60).setRevision(2).setIsCancelled(true).setCancelRampMillis(240_000));
+        advanceTo(toMillis(7));
+        advanceTo(toMillis(8));
+
+        assertThat(listCreditedMinutes("A")).containsExactly(0, 1, 2, 3, 4, 5, 6);
+    }
+
     @Test
     void makesNoEventDayOfAnEventThatIsCancelledWithARampBeforeItsStart() {
         startEvent(createTimedSpec("A", 5, 60));
@@ -336,6 +354,88 @@ class ResultParticipantsTest {
         assertThat(control.program()).isEqualTo(RegionFixture.createDevice(0).getProgram());
     }
 
+    @ParameterizedTest
+    @CsvSource({"RESTRICTION_KIND_EXEMPTION, ''", "RESTRICTION_KIND_OPT_OUT, ''", "RESTRICTION_KIND_OPT_OUT, A"})
+    void omitsACandidateThatWasRestrictedAfterItsSurvey(RestrictionKind kind, String restrictedEventId) {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        region.addRestriction(
+                RegionFixture.createExemption("r", "d2").setKind(kind).setEventId(restrictedEventId));
+        region.reportOptOut(3, 1, /* isOptedOut= */ true);
+        startSurveyedEvent("A", 4, 0);
+        region.state.restoreSnapshot(region.state.captureSnapshot().iterator());
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d1 h0 control");
+    }
+
+    @Test
+    void omitsFromBothArmsTheDevicesThatAreRestrictedBetweenTheSelectionAndTheStart() {
+        region.deliverEvent(createTimedSpec("A", 5, 10));
+        region.applyRound(planSurveyedRound("A", 4, 0, 0, 1).setNotBeforeMillis(toMillis(5)));
+        region.addRestriction(RegionFixture.createExemption("r", "d0", "d2"));
+        advanceTo(toMillis(5));
+        region.addDevices("A");
+
+        assertThat(listRows("A")).containsExactly("d1 h0 treated", "d3 h1 control");
+    }
+
+    @Test
+    void keepsAControlThatWasRestrictedInOnlyAPartOfTheEvent() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        region.addRestriction(RegionFixture.createExemption("early", "d1", "d2"));
+        startSurveyedEvent("A", 4, 0);
+        advanceTo(toMillis(3));
+        region.applyChange(change -> change.getRemoveRestrictionsBuilder().addRestrictionIds("early"));
+        region.addRestriction(RegionFixture.createExemption("late", "d0", "d1", "d3"));
+        region.addDevices("A");
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d2 h1 control", "d3 h1 control");
+    }
+
+    @Test
+    void keepsAHomeInOneArmIfATreatedDeviceChangesItsHome() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        region.applyRound(planSurveyedRound("A", 4, SurveyCells.FIRST_HOME_CELL, 0));
+        advanceTo(toMillis(3));
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(0).setHomeId("h1").build()));
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d2 h1 control", "d3 h1 control");
+    }
+
+    @Test
+    void keepsAHomeInOneArmIfAControlJoinsItBeforeTheBegin() {
+        region.deliverEvent(createTimedSpec("A", 5, 10));
+        region.applyRound(planSurveyedRound("A", 4, 0, 0, 1).setNotBeforeMillis(toMillis(5)));
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(2).setHomeId("h0").build()));
+
+        assertThat(listRows("A")).containsExactly("d0 h0 treated", "d1 h0 treated", "d3 h1 control");
+    }
+
+    @Test
+    void namesTheHomeThatALateCandidateHadAtItsSurvey() {
+        region.deliverEvent(createTimedSpec("A", 0, 10));
+        startSurveyedEvent("A", 2, 0);
+        advanceTo(toMillis(3));
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(2).setHomeId("second").build()));
+        EventDesign.Builder late = planSurveyedRound("A", 0, 0)
+                .getDesignBuilder()
+                .setStratumBitPlanes(0, Bitmaps.encodeBitmap(RoaringBitmap.bitmapOf(2)));
+        region.applyRound(
+                region.planRound("A", new RoaringBitmap(), new RoaringBitmap()).setLateDesign(late));
+        region.enrollDevices(
+                List.of(RegionFixture.createDevice(2).setHomeId("third").build()));
+
+        assertThat(listRows("A")).contains("d2 second control");
+    }
+
+    private List<String> listRows(String eventId) {
+        return listParticipants(eventId, BaselineMethod.CONTROL_GROUP).stream()
+                .map(row -> "%s %s %s".formatted(row.deviceId(), row.homeId(), row.treated() ? "treated" : "control"))
+                .toList();
+    }
+
     private static TransferRecord releaseFromSource(RegionFixture source, long timeMillis) {
         source.intervalSeconds = 60;
         source.advanceTo(timeMillis);
@@ -359,13 +459,18 @@ class ResultParticipantsTest {
 
     /** Applies a first round whose design has the first {@code candidateCount} devices in one stratum. */
     private void startSurveyedEvent(String eventId, int candidateCount, int... deviceIndexes) {
+        region.applyRound(planSurveyedRound(eventId, candidateCount, /* firstCell= */ 0, deviceIndexes));
+    }
+
+    private RoundEntry.Builder planSurveyedRound(
+            String eventId, int candidateCount, int firstCell, int... deviceIndexes) {
         EventDesign.Builder design = EventDesign.newBuilder()
                 .setOrderKey(1)
                 .setSurveyMillis(region.nowMillis)
                 .addStratumBitPlanes(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(0, candidateCount)));
-        design.addStrataBuilder().setDeviceType(DeviceType.WATER_HEATER.name());
-        region.applyRound(region.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
-                .setDesign(design));
+        design.addStrataBuilder().setDeviceType(DeviceType.WATER_HEATER.name()).setFirstCell(firstCell);
+        return region.planRound(eventId, RoaringBitmap.bitmapOf(deviceIndexes), new RoaringBitmap())
+                .setDesign(design);
     }
 
     /** The upgrade logs an earlier release's commands as confirmed at once, although this device was offline until minute 8. */

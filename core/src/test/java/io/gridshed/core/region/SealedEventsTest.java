@@ -12,7 +12,6 @@ import io.gridshed.core.region.proto.Rejection;
 import io.gridshed.core.region.proto.ReleaseDevices;
 import io.gridshed.core.region.proto.RestrictionKind;
 import io.gridshed.core.region.proto.RoundEntry;
-import io.gridshed.core.region.proto.SnapshotPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -176,9 +175,8 @@ class SealedEventsTest {
             answers.add(Map.of(entry.getKey(), entry.getValue().revisions()));
             answers.add(registry.findLabelledDevices(entry.getValue().getSpec()));
         });
-        answers.add(fixture.state
-                .captureSnapshot()
-                .filter(SnapshotPart::hasCurtailedRecord)
+        answers.add(registry.streamEarlierRecords(0, registry.getDeviceCount())
+                .map(earlier -> earlier.toBuilder().clearEndLogIndex().build())
                 .toList());
         for (int deviceIndex : DEVICES) {
             answers.add(registry.getSeasonEventCount(deviceIndex));

@@ -93,6 +93,23 @@ class VerifierTest {
         assertThat(friday.computeRow(ERCOT_8_OF_10).flags()).containsExactly(ResultFlag.UNADJUSTED);
     }
 
+    /** The event starts at 16:00, so the ratio is that of the hours 13 and 14. */
+    @ParameterizedTest
+    @CsvSource({"900, 900, -200", "-899, 900, 900"})
+    void leavesTheProfileUnadjustedIfAnUnboundedRatioWouldIncludeExports(
+            int usualWhAt13, int usualWhAt14, int actualWh) {
+        friday.addTreated((daysAgo, hour) -> switch (hour) {
+            case 13 -> daysAgo > 0 ? usualWhAt13 : actualWh;
+            case 14 -> daysAgo > 0 ? usualWhAt14 : actualWh;
+            default -> daysAgo > 0 ? 1000 : 400;
+        });
+
+        ResultRow row = friday.computeRow(ERCOT_8_OF_10);
+
+        assertThat(row.flags()).containsExactly(ResultFlag.UNADJUSTED);
+        assertThat(row.shedWh()).isEqualTo(3 * (1000 - 400));
+    }
+
     @Test
     void keepsANegativeAdjustedBaseline() {
         friday.addTreated((daysAgo, hour) -> daysAgo > 0 ? (hour < 16 ? 3000 : 1000) : 400);

@@ -28,6 +28,9 @@ public final class DigestPeers {
     /** A peer leaves the devices' node lists after this long without a digest. It outlasts a restart. */
     private static final Duration UNLISTING_DELAY = Duration.ofSeconds(30);
 
+    /** A peer whose stream has resumed may have restarted. Its devices open new sessions within two keepalive intervals. */
+    private static final Duration SESSION_RECOVERY_DURATION = Duration.ofSeconds(50);
+
     private final NodeRanks ranks;
     private final DeviceObservations observations;
     private final TimeSource timeSource;
@@ -91,7 +94,9 @@ public final class DigestPeers {
 
     /** Returns the receiver of a new stream from a peer, which replaces the previous one. */
     public Subscription addSubscription(int nodeIndex) {
-        var subscription = new Subscription(nodeIndex);
+        Subscription previous = subscriptions.get(nodeIndex);
+        var subscription =
+                new Subscription(nodeIndex, previous != null && (previous.isResumed || previous.synchronizedMask != 0));
         subscriptions.set(nodeIndex, subscription);
         return subscription;
     }
@@ -131,7 +136,7 @@ public final class DigestPeers {
         int nodeIndex = getServingPeer(deviceIndex);
         Subscription subscription = nodeIndex == DeviceObservations.NO_NODE ? null : subscriptions.get(nodeIndex);
         long nowNanos = timeSource.getMonotonicNanos();
-        return subscription == null || !subscription.isLiveAt(nowNanos)
+        return subscription == null || !subscription.isLiveAt(nowNanos) || subscription.mayLackSessions(nowNanos)
                 ? Integer.MAX_VALUE
                 : (int) (Math.min(nowNanos - subscription.digestNanos, nowNanos - urgencyStartNanos) / 1_000_000);
     }
@@ -266,7 +271,9 @@ public final class DigestPeers {
     /** Receives one stream from a peer. One thread at a time calls {@link #receiveDigest}. */
     public final class Subscription {
         private final int nodeIndex;
-        private volatile long digestNanos = timeSource.getMonotonicNanos();
+        private final boolean isResumed;
+        private final long startNanos = timeSource.getMonotonicNanos();
+        private volatile long digestNanos = startNanos;
 
         /** The nodes whose observations the peer holds. It is 0 before the first digest. */
         private volatile int synchronizedMask;
@@ -275,8 +282,9 @@ public final class DigestPeers {
         private volatile boolean isSuspected;
         private volatile boolean isClosed;
 
-        private Subscription(int nodeIndex) {
+        private Subscription(int nodeIndex, boolean isResumed) {
             this.nodeIndex = nodeIndex;
+            this.isResumed = isResumed;
         }
 
         public void receiveDigest(Digest digest) {
@@ -317,6 +325,10 @@ public final class DigestPeers {
             return !isClosed
                     && NodeRanks.containsNode(synchronizedMask, nodeIndex)
                     && nowNanos - digestNanos <= SILENCE_TIMEOUT.toNanos();
+        }
+
+        private boolean mayLackSessions(long nowNanos) {
+            return isResumed && nowNanos - startNanos < SESSION_RECOVERY_DURATION.toNanos();
         }
 
         private boolean isLive() {

@@ -1,4 +1,4 @@
-/** A node's end of the link to connector processes. See docs/connectors.md. */
+/** A node's end of the link to connector processes. See docs/reference/connectors.md. */
 @NullMarked
 package io.gridshed.gateway.link;
 

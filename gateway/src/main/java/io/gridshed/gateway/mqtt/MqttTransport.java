@@ -1,14 +1,17 @@
 package io.gridshed.gateway.mqtt;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.gridshed.gateway.shard.GatewayCounter;
 import io.gridshed.gateway.shard.GatewayCounters;
 import io.gridshed.gateway.shard.GatewaySettings;
+import io.gridshed.gateway.socket.HandshakeQueue;
 import io.gridshed.gateway.udp.UdpPorts;
 import io.gridshed.protocol.mqtt.MqttBinding;
 import io.gridshed.server.node.ConnectionBudget;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,11 +34,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -60,6 +65,7 @@ public final class MqttTransport implements AutoCloseable {
     private final SslContext tlsContext;
     private final EventLoopGroup eventLoops;
     private final ConnectionBudget<Channel> budget;
+    private final Map<EventExecutor, HandshakeQueue> handshakeQueues;
 
     private MqttTransport(ConnectionContext shared, int threadCount, SslContext tlsContext) {
         this.shared = shared;
@@ -72,6 +78,7 @@ public final class MqttTransport implements AutoCloseable {
                 Epoll.isAvailable()
                         ? EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
                         : NioIoHandler.newFactory(SelectorProvider.provider(), strategies));
+        handshakeQueues = Maps.toMap(eventLoops, HandshakeQueue::new);
         budget = new ConnectionBudget<>(
                 () -> ConnectionBudget.Limits.computeMqttLimits(
                         ConnectionBudget.readOpenFileLimit(), shared.settings().maxMqttConnectionCount()),
@@ -102,7 +109,7 @@ public final class MqttTransport implements AutoCloseable {
                 new ConnectionContext(new ConnectionTable(), backend, settings, counters),
                 settings.computeShardCount(UdpPorts.PROCESSOR_COUNT),
                 tlsContext);
-        ChannelFuture binding = new ServerBootstrap()
+        ChannelFuture binding = HandshakeQueue.createBootstrap()
                 .group(transport.eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_LENGTH)
@@ -141,12 +148,16 @@ public final class MqttTransport implements AutoCloseable {
 
     private void initializeConnection(Channel channel) {
         channel.pipeline()
-                .addLast(
-                        tlsContext.newHandler(channel.alloc()),
-                        new MqttDecoder(MAX_PACKET_LENGTH),
-                        MqttEncoder.INSTANCE,
-                        new LoginHandler(
-                                shared, budget, channel.attr(CONNECTION_NUMBER).get()));
+                .addLast(new LoginHandler(
+                        shared, budget, channel.attr(CONNECTION_NUMBER).get()));
+        requireNonNull(handshakeQueues.get(channel.eventLoop()))
+                .addConnection(
+                        channel,
+                        () -> channel.pipeline()
+                                .addFirst(
+                                        tlsContext.newHandler(channel.alloc()),
+                                        new MqttDecoder(MAX_PACKET_LENGTH),
+                                        MqttEncoder.INSTANCE));
     }
 
     /** Numbers connections on the accepting thread, where their order is that of their arrival. */

@@ -14,6 +14,8 @@ public final class BarrierScheduler {
     /** Syncs arrive all the time and are not urgent, and their barriers are most of an idle node's messages. */
     private static final int SYNC_INTERVAL_FACTOR = 3;
 
+    private static final long RECENT_BARRIER_AGE_NANOS = 2_000_000_000L;
+
     /**
      * A completed barrier. Read it before the shadows that it vouches for.
      *
@@ -23,6 +25,11 @@ public final class BarrierScheduler {
     record Barrier(long number, long writeDeadlineNanos) {
         boolean isSendWindowOpen(long nowNanos) {
             return nowNanos - writeDeadlineNanos < 0;
+        }
+
+        /** Returns whether the send window ended at most 2 s before {@code timeNanos}. Otherwise the node may have been cut off. */
+        boolean isRecentAt(long timeNanos) {
+            return number > 0 && isSendWindowOpen(timeNanos - RECENT_BARRIER_AGE_NANOS);
         }
     }
 

@@ -27,6 +27,9 @@ final class DatagramBudget {
 
     private static final double PEAK_DECAY_PER_INTERVAL = 0.99;
 
+    /** A time constant of 20 s. */
+    private static final double RATE_RECOVERY_PER_INTERVAL = 0.0025;
+
     /** The share of the rate that all devices' retries may take. A node that has just started can serve that much. */
     private static final double RETRY_FRACTION = 0.1;
 
@@ -97,7 +100,9 @@ final class DatagramBudget {
         boolean isLosing = confirmedRate < TOLERANCE * expectedYield * dueRate;
         boolean isQueueing = confirmations.getDelayMillis() > MAX_DELAY_MILLIS;
         if (dueRate < rate / 2) {
-            return; // A small round or the end of a burst says nothing about the link.
+            // A small round or the end of a burst says nothing about the link, and the last decrease becomes outdated.
+            rate += RATE_RECOVERY_PER_INTERVAL * Math.max(0, initialRate - rate);
+            return;
         }
         if (!isLosing && !isQueueing) {
             rate += wasExhausted ? INCREASE_FRACTION * initialRate : 0;

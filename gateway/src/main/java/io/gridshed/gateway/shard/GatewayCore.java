@@ -149,7 +149,8 @@ public final class GatewayCore {
                         slots,
                         sessions,
                         pushes),
-                new ObservationRecorder(clock, counters, dependencies.control().getState(), digests, slots, pushes),
+                new ObservationRecorder(
+                        clock, barriers, counters, dependencies.control().getState(), digests, slots, pushes),
                 new OptOutRecorder(dependencies.control(), barriers, slots, sessions),
                 createUploadBatcher(dependencies, ReadingSink.Priority.CURRENT),
                 new UnconfirmedCommands(dependencies.control().getState(), digests.getObservations()));

@@ -2,7 +2,7 @@ package io.gridshed.gateway.shard;
 
 import java.util.Locale;
 
-/** What a gateway counts. docs/gateway.md describes each metric. */
+/** What a gateway counts. docs/reference/metrics.md describes each metric. */
 public enum GatewayCounter {
     DATAGRAMS_RECEIVED,
     DATAGRAMS_SENT,

@@ -148,7 +148,7 @@ public final class GatewayShard implements Worker {
         priorityQueue.advanceTo(nowMillis);
         handshakeQueue.advanceTo(nowMillis);
         updateSaturation();
-        recorder.readClock();
+        recorder.advanceTime();
         recorder.publishDigestIfDue(nowMillis);
         if (!barriers.hasCaughtUp()) {
             barriers.requestSyncBarrier();
@@ -217,7 +217,7 @@ public final class GatewayShard implements Worker {
         } else {
             sessions.recordContact(slot, nowMillis);
         }
-        recordStatus(deviceIndex, request.status());
+        recordStatus(deviceIndex, keyGeneration, request.status());
         ChunkView readings = request.readings();
         int storedCount = readings == null
                 ? 0
@@ -248,7 +248,7 @@ public final class GatewayShard implements Worker {
         optOuts.recordOptOutState(deviceIndex, keyGeneration, status, /* isLatestSync= */ false);
         if (confirmationRateLimiter.tryAcquire(slots.getSlot(deviceIndex), nowMillis)) {
             counters.incrementCount(GatewayCounter.CONFIRMATIONS);
-            recordStatus(deviceIndex, status);
+            recordStatus(deviceIndex, keyGeneration, status);
         }
     }
 
@@ -262,9 +262,9 @@ public final class GatewayShard implements Worker {
         }
     }
 
-    private void recordStatus(int deviceIndex, StatusView status) {
+    private void recordStatus(int deviceIndex, int keyGeneration, StatusView status) {
         if (status.isReachable()) {
-            recorder.recordStatus(deviceIndex, status);
+            recorder.recordStatus(deviceIndex, keyGeneration, status);
         }
     }
 

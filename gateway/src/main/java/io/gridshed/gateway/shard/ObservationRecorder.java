@@ -9,6 +9,7 @@ import io.gridshed.gateway.digest.DigestExchange;
 import io.gridshed.protocol.message.MeteringKind;
 import io.gridshed.protocol.message.StatusView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.Consumer;
 
 /** Writes what one shard hears to the node's observations, and to digests for the other nodes. */
 final class ObservationRecorder {
@@ -16,6 +17,9 @@ final class ObservationRecorder {
     private static final int PUBLISH_INTERVAL_MILLIS = 20;
 
     private final GatewayClock clock;
+    private final BarrierScheduler barriers;
+    private final DeferredStatuses deferredStatuses;
+    private final Consumer<DeferredStatuses.Entry> deferredStatusHandler = this::recordDeferredStatus;
     private final GatewayCounters counters;
     private final DigestExchange digests;
     private final DeviceSlots slots;
@@ -26,17 +30,21 @@ final class ObservationRecorder {
     private final IntArrayList heardDevices = new IntArrayList();
     private boolean isRegionTimeValid;
     private long regionTimeMillis;
+    private long nowNanos;
     private boolean isUrgent;
     private long nextPublishMillis;
 
     ObservationRecorder(
             GatewayClock clock,
+            BarrierScheduler barriers,
             GatewayCounters counters,
             RegionState state,
             DigestExchange digests,
             DeviceSlots slots,
             PushScheduler pushes) {
         this.clock = clock;
+        this.barriers = barriers;
+        deferredStatuses = new DeferredStatuses(barriers);
         this.counters = counters;
         shadows = state.getShadows();
         registry = state.getRegistry();
@@ -46,29 +54,45 @@ final class ObservationRecorder {
         this.pushes = pushes;
     }
 
-    /** Sets the time of the following statuses. A clock read per status would take 3% of a shard's time. */
-    void readClock() {
+    /** Sets the time of the following statuses, and records the deferred ones. A clock read per status would take 3% of a shard's time. */
+    void advanceTime() {
+        deferredStatuses.drainEntries(deferredStatusHandler);
+        nowNanos = clock.getMonotonicNanos();
         isRegionTimeValid = clock.isRegionTimeValid();
         regionTimeMillis = clock.getRegionTimeMillis();
     }
 
     /** A measurement needs a time. A confirmation without it would vouch for an older one, so neither is recorded then. */
-    void recordStatus(int deviceIndex, StatusView status) {
+    void recordStatus(int deviceIndex, int keyGeneration, StatusView status) {
         if (!isRegionTimeValid) {
             return;
         }
+        if (barriers.getNewestCompleted().isRecentAt(nowNanos)) {
+            writeObservations(deviceIndex, status, regionTimeMillis);
+        } else {
+            deferredStatuses.addStatus(deviceIndex, keyGeneration, regionTimeMillis, nowNanos, status);
+        }
+    }
+
+    private void recordDeferredStatus(DeferredStatuses.Entry entry) {
+        if (registry.getKeyGeneration(entry.deviceIndex()) == entry.keyGeneration()) {
+            writeObservations(entry.deviceIndex(), entry, entry.regionTimeMillis());
+        }
+    }
+
+    private void writeObservations(int deviceIndex, StatusView status, long heardMillis) {
         long appliedIndex = getLocalIndex(deviceIndex, status);
         recordConfirmation(deviceIndex, appliedIndex);
-        observations.recordContact(deviceIndex, regionTimeMillis);
+        observations.recordContact(deviceIndex, heardMillis);
         if (status.powerAgeMillis() > 0) {
-            observations.recordPowerTime(deviceIndex, regionTimeMillis - status.powerAgeMillis());
+            observations.recordPowerTime(deviceIndex, heardMillis - status.powerAgeMillis());
         }
         // The measurement of an unmetered device holds its presence and is_curtailing. Rounds ignore its power.
         if (status.hasPower() || registry.getMeteringKind(deviceIndex) == MeteringKind.NONE) {
             observations.recordMeasurement(
                     deviceIndex,
                     PowerMeasurement.packMeasurement(
-                            regionTimeMillis, status.hasPower() ? status.powerWatts() : 0, status.isCurtailing()),
+                            heardMillis, status.hasPower() ? status.powerWatts() : 0, status.isCurtailing()),
                     appliedIndex);
         }
         heardDevices.add(deviceIndex);

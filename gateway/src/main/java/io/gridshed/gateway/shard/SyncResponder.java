@@ -27,7 +27,6 @@ final class SyncResponder {
     /** Outlasts an election, during which no other node could answer either. */
     static final int BARRIER_TIMEOUT_MILLIS = 2000;
 
-    private static final long KEEPALIVE_BARRIER_AGE_NANOS = 2_000_000_000L;
     private static final int MAX_PENDING_COUNT = 1 << 16;
 
     record NodeLists(Supplier<DeviceNodeLists> getOwnLists, Map<String, NodeList> byRegion) {}
@@ -50,6 +49,7 @@ final class SyncResponder {
     private final BarrierScheduler barriers;
     private final GatewayCounters counters;
     private final NodeLists nodeLists;
+    private final NodeListPacer nodeListPacer;
     private final Grants grants;
     private final DeviceSlots slots;
     private final RegionState regionState;
@@ -90,6 +90,7 @@ final class SyncResponder {
         shadows = regionState.getShadows();
         this.nodeLists = nodeLists;
         this.grants = grants;
+        nodeListPacer = new NodeListPacer(grants.budget().getReplyRatePerMillisecond());
         this.slots = slots;
         this.sessions = sessions;
         this.pushes = pushes;
@@ -165,13 +166,11 @@ final class SyncResponder {
             return false;
         }
         StatusView status = request.status();
-        long recentNanos = clock.getMonotonicNanos() - KEEPALIVE_BARRIER_AGE_NANOS;
-        Barrier barrier = barriers.getNewestCompleted();
+        boolean hasRecentBarrier = barriers.getNewestCompleted().isRecentAt(clock.getMonotonicNanos());
         boolean isCurrent = status.getAppliedIndex() == shadows.getIndex(deviceIndex)
                 && status.getAppliedEpoch() == shadows.getEpoch(deviceIndex);
         // A reply would duplicate the push, and the device would confirm it with a further exchange.
-        return barrier.number() > 0
-                && barrier.isSendWindowOpen(recentNanos)
+        return hasRecentBarrier
                 && (isCurrent || (request.isHeartbeat() && pushes.isPushImminent(slots.getSlot(deviceIndex))))
                 && registry.isOwned(deviceIndex);
     }
@@ -200,13 +199,14 @@ final class SyncResponder {
         UploadCredit credit = request.isPrimary()
                 ? grants.credits().grantCredit(deviceIndex, request.bufferedReadingCount(), nowMillis)
                 : UploadCredit.NONE;
+        NodeList newNodeList = findNewNodeList(deviceIndex, request);
         PayloadWriter.writeCurrentState(
                 reply.clearBytes(),
                 regionTimeMillis,
                 state,
                 GatewayClock.computeDeliverByMillis(regionTimeMillis),
                 credit,
-                findNewNodeList(deviceIndex, request));
+                newNodeList != null && nodeListPacer.tryAcquire(nowMillis) ? newNodeList : null);
         ChunkView readings = request.readings();
         PayloadWriter.writeCurrentExtensions(
                 reply,

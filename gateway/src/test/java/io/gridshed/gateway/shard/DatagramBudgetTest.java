@@ -47,6 +47,18 @@ class DatagramBudgetTest {
     }
 
     @Test
+    void returnsToItsInitialRateAndGrantAfterAnOverload() {
+        measureSendRate(3000, INITIAL_RATE / 10, 3000, 0.9);
+        assertThat(budget.computeRequestIntervalMillis(2 * 6000)).isGreaterThan(10_000);
+        isPaused = true;
+        measureSendRate(70_000, 1000, 15, 0.9);
+        isPaused = false;
+
+        assertThat(budget.computeRequestIntervalMillis(2 * 6000)).isLessThan(2200);
+        assertThat(measureSendRate(100, 1000, 15, 0.9)).isGreaterThan(0.9 * INITIAL_RATE);
+    }
+
+    @Test
     void growsOnAFastLink() {
         measureSendRate(3000, 1000, 15, 0.9);
 

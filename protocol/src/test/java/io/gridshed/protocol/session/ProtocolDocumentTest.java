@@ -37,7 +37,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the examples in docs/device-protocol.md equal to what the code produces. */
+/** Keeps the examples in docs/reference/device-protocol.md equal to what the code produces. */
 class ProtocolDocumentTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final NodeList NODES = NodeList.parseNodes(
@@ -168,8 +168,8 @@ class ProtocolDocumentTest {
 
     private void assertDocumentContainsLines() throws IOException {
         String block = "```text\n" + String.join("\n", lines) + "\n```";
-        assertThat(Files.readString(Path.of("../docs/device-protocol.md")))
-                .withFailMessage("docs/device-protocol.md lacks this block:%n%s", block)
+        assertThat(Files.readString(Path.of("../docs/reference/device-protocol.md")))
+                .withFailMessage("docs/reference/device-protocol.md lacks this block:%n%s", block)
                 .contains(block);
     }
 }

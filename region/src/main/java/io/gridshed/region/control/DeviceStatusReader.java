@@ -9,6 +9,7 @@ import io.gridshed.core.region.AssignmentChange;
 import io.gridshed.core.region.CommandTimes;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.EventPeriods;
+import io.gridshed.core.region.EventRevision;
 import io.gridshed.core.region.PeriodCohort;
 import io.gridshed.core.region.RegionEvent;
 import io.gridshed.core.region.RegionStateMachine;
@@ -23,14 +24,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Describes one device from committed state and observations. */
 public final class DeviceStatusReader {
-    /** The part of a lease that is left at least when its renewal is due. */
-    private static final long MIN_REMAINING_LEASE_MILLIS =
-            ControlTiming.MIN_LEASE.minus(ControlTiming.RENEWAL_INTERVAL).toMillis();
-
     /** The region keeps an action only while it is desired. */
     private static final String EARLIER_ACTION = "the one that it was sent before the release";
 
@@ -118,12 +116,29 @@ public final class DeviceStatusReader {
         return observation.getConfirmedIndex() >= state.getShadows().getCommandIndex(deviceIndex);
     }
 
-    /** A device that has been silent since before a renewal may have returned at the end of its former lease. */
+    /** A device that has not confirmed a renewal may have returned at the end of its former lease, even if it is still heard. */
     private boolean isConfirmed(int deviceIndex, DeviceObservation observation, DesiredState desired, long nowMillis) {
-        boolean mayHaveExpired = desired.isCurtailment()
-                && observation.getConfirmedIndex() < desired.sequenceNumber().index()
-                && nowMillis - observation.getHeardMillis() >= MIN_REMAINING_LEASE_MILLIS;
-        return hasConfirmedCommand(deviceIndex, observation) && !mayHaveExpired;
+        long confirmedIndex = observation.getConfirmedIndex();
+        return hasConfirmedCommand(deviceIndex, observation)
+                && (!desired.isCurtailment()
+                        || confirmedIndex >= desired.sequenceNumber().index()
+                        || nowMillis < computeMinLeaseEndMillis(deviceIndex, desired.eventId(), confirmedIndex));
+    }
+
+    /** The state of {@code logIndex} was desired at or after each earlier entry, so its lease was not overdue for renewal then. */
+    private long computeMinLeaseEndMillis(int deviceIndex, String eventId, long logIndex) {
+        RegionEvent event = state.findEvent(eventId).orElseThrow();
+        long entryMillis = LongStream.concat(
+                        event.revisions().stream()
+                                .filter(revision -> revision.logIndex() <= logIndex)
+                                .mapToLong(EventRevision::timeMillis),
+                        event.changes().stream()
+                                .filter(change -> change.logIndex() <= logIndex)
+                                .mapToLong(AssignmentChange::timeMillis))
+                .reduce(0, Math::max);
+        return entryMillis
+                - ControlTiming.RENEWAL_INTERVAL.toMillis()
+                + state.getShadows().getLeaseMillis(deviceIndex);
     }
 
     /**

@@ -1,17 +1,17 @@
 package io.gridshed.region.control;
 
+import io.gridshed.core.device.DeviceIdTable;
+import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.ExpiryEnforcer;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.RegionObservations;
 import io.gridshed.core.region.ControlTiming;
 import io.gridshed.core.region.OwnershipEnds;
 import io.gridshed.core.region.RegionStateMachine;
-import io.gridshed.core.region.proto.Restriction;
 import io.gridshed.gateway.shard.ControlReplica;
 import io.gridshed.server.region.proto.UnreleasedEquipment;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.function.IntToLongFunction;
-import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -25,14 +25,8 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
      * @param restrictionId empty for every restriction
      */
     UnreleasedEquipment findUnreleased(String restrictionId) {
-
-        Stream<String> restrictionIds = restrictionId.isEmpty()
-                ? state.streamRestrictions().map(Restriction::getRestrictionId)
-                : Stream.of(restrictionId);
         RoaringBitmap equipment = Bitmaps.filterBitmap(
-                RoaringBitmap.or(restrictionIds
-                        .flatMap(id -> state.findRestrictedDevices(id).stream())
-                        .iterator()),
+                findRestrictedDevices(restrictionId),
                 deviceIndex -> state.getRegistry().getExpiryEnforcer(deviceIndex) != ExpiryEnforcer.DEVICE);
         Int2LongMap endsMillis = state.getLastCurtailmentEndsMillis(equipment);
         // A restored or rebuilt cell does not know the leases that its predecessor granted.
@@ -55,5 +49,26 @@ public record EquipmentReleases(RegionStateMachine state, RegionObservations obs
                         .max()
                         .orElse(0))
                 .build();
+    }
+
+    /** Includes the devices that left this region before or after the restriction, since they may still hold its lease. */
+    private RoaringBitmap findRestrictedDevices(String restrictionId) {
+        DeviceRegistry registry = state.getRegistry();
+        RoaringBitmap devices = Bitmaps.filterBitmap(
+                state.findUnconfirmedDevices(),
+                deviceIndex -> !registry.isOwned(deviceIndex)
+                        && registry.findTransferRecord(deviceIndex).stream()
+                                .flatMap(record -> record.getRestrictionsList().stream())
+                                .anyMatch(restriction -> restrictionId.isEmpty()
+                                        || restriction.getRestrictionId().equals(restrictionId)));
+        (restrictionId.isEmpty() ? state.streamRestrictions() : state.findRestriction(restrictionId).stream())
+                .forEach(restriction -> {
+                    state.findRestrictedDevices(restriction.getRestrictionId()).ifPresent(devices::or);
+                    restriction.getUnownedDeviceIdsList().stream()
+                            .mapToInt(registry::findDeviceIndex)
+                            .filter(deviceIndex -> deviceIndex != DeviceIdTable.NOT_FOUND)
+                            .forEach(devices::add);
+                });
+        return devices;
     }
 }

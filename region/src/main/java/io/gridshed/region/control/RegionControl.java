@@ -89,7 +89,7 @@ public final class RegionControl implements ControlPlane, AutoCloseable {
                 recorder -> context.startLog(LogKind.CONTROL, recorder));
         var regionControl = new RegionControl(context, log, storage, state, observations);
         regionControl.registerMetrics(context);
-        log.addLeaderDuty("clock", regionControl::isClockValid);
+        log.addLeaderHealthCheck("clock", regionControl::isClockValid);
         regionControl.startTasks(RoundScheduler.readSettings(context));
         return regionControl;
     }

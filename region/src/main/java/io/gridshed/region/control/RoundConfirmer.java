@@ -63,7 +63,7 @@ final class RoundConfirmer {
             if (checksums.entrySet().stream().anyMatch(entry -> entry.getCount() >= majorityCount)) {
                 fatalErrorHandler.accept(new IllegalStateException("A round of event_id=" + compact.getEventId()
                         + " has checksum=" + expectedChecksum + " on this node, but its cell derives checksums="
-                        + checksums + ": see \"A node stops at a round's checksum\" in docs/runbooks.md"));
+                        + checksums + ": see \"A node stops at a round's checksum\" in docs/tasks/runbooks.md"));
                 return false;
             }
             if (areAllDone || !progress.awaitNotification(CALL_TIMEOUT)) {

@@ -173,7 +173,7 @@ public final class CellQueryExecutor implements QueryExecutor {
 
         /** Returns whether every queried device has a replica in {@code nodeMask}. */
         private boolean hasAllReplicas(ObservationQuery query, int nodeMask) {
-            return ranks.getNodeCount() - Integer.bitCount(nodeMask) < NodeRanks.REPLICA_COUNT
+            return ranks.isBestNodeAlwaysReplica(nodeMask)
                     || (query.hasDevices()
                             && Bitmaps.decodeBitmap(query.getDevices()).stream()
                                     .allMatch(deviceIndex -> (ranks.getReplicaMask(deviceIndex) & nodeMask) != 0));

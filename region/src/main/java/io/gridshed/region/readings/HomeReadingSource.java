@@ -62,6 +62,9 @@ record HomeReadingSource(PremisesState state, int intervalSeconds, IntFunction<S
     }
 
     private void addRow(ReadingBlock block, int homeIndex, EnergySum.Row row) {
+        if (row.isShared()) {
+            return;
+        }
         int offset = (int) ((state.series.grid.getStartMillis(row.firstInterval())
                         - block.getQuery().startMillis())
                 / 1000

@@ -24,8 +24,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -56,6 +58,18 @@ final class PremisesState implements PremisesSource {
     @Override
     public ReadingSource createHomeSource(int intervalSeconds, IntFunction<String> getHomeId) {
         return new HomeReadingSource(this, intervalSeconds, getHomeId);
+    }
+
+    @Override
+    public Set<String> findSharedHomes(List<String> homeIds, long readingsIndex, long startMillis, long endMillis) {
+        PremisesView view = createView(readingsIndex);
+        Set<String> sharedIds = new HashSet<>();
+        view.readSums(homeIds.stream().map(view::listAssignments).toList(), startMillis, endMillis, (row, index) -> {
+            if (row.isShared()) {
+                sharedIds.add(homeIds.get(index));
+            }
+        });
+        return sharedIds;
     }
 
     ImportTable getImports() {

@@ -6,6 +6,7 @@ import io.gridshed.core.readings.RegisterStore;
 import io.gridshed.region.control.ControlPlane;
 import io.gridshed.replication.LogOptions;
 import io.gridshed.server.node.NodeContext;
+import io.gridshed.server.readings.proto.RelayReply;
 import io.gridshed.server.readings.proto.RelayRequest;
 import io.gridshed.server.readings.proto.UploadRelayServiceGrpc;
 import io.gridshed.server.rpc.SiteCaller;
@@ -18,9 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * of the region, and commits its own uploads through a voter's {@link UploadRelayService}.
  */
 public final class UploadRelay implements AutoCloseable {
-    /** Outlasts an election and a commit on a slow disk, because each further attempt appends the entry again. */
-    private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
-
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(500);
     private static final Duration OUTBOX_REFRESH_PERIOD = Duration.ofSeconds(5);
 
     private final TaskRunner tasks;
@@ -57,17 +56,25 @@ public final class UploadRelay implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> relayEntry(byte[] entry) {
+        return sendToReadyVoter(voters, entry).thenApply(reply -> {
+            outboxSizeBytes = reply.getOutboxSizeBytes();
+            return reply.getResult().toByteArray();
+        });
+    }
+
+    /**
+     * Finds a ready voter with empty requests, and sends {@code entry} once. Each copy would be appended, so hedging the
+     * entry would multiply the load of a log that is already slow. After a failure, the devices repeat their readings.
+     */
+    static CompletableFuture<RelayReply> sendToReadyVoter(SiteCaller voters, byte[] entry) {
         var request = RelayRequest.newBuilder()
                 .setEntry(UnsafeByteOperations.unsafeWrap(entry))
                 .build();
-        return voters.callSiteAsync(
-                        LogOptions.Tuning.BULK.appendTimeout(),
-                        HEDGE_DELAY,
-                        channel ->
-                                UploadRelayServiceGrpc.newBlockingStub(channel).relayEntry(request))
-                .thenApply(reply -> {
-                    outboxSizeBytes = reply.getOutboxSizeBytes();
-                    return reply.getResult().toByteArray();
-                });
+        return voters.callSiteAsync(LogOptions.Tuning.BULK.appendTimeout(), HEDGE_DELAY, channel -> {
+                    var voter = UploadRelayServiceGrpc.newBlockingStub(channel);
+                    var _ = voter.relayEntry(RelayRequest.getDefaultInstance());
+                    return voter;
+                })
+                .thenApplyAsync(voter -> voter.relayEntry(request), Thread::startVirtualThread);
     }
 }

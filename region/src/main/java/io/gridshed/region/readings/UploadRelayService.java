@@ -27,7 +27,10 @@ final class UploadRelayService extends UploadRelayServiceGrpc.UploadRelayService
                 throw new LogUnavailableException("This node has not caught up with the readings log");
             }
             var reply = RelayReply.newBuilder();
-            if (!request.getEntry().isEmpty()) {
+            if (request.getEntry().isEmpty()) {
+                // A voter that is cut off or behind must not be selected for an entry.
+                log.readBarrier().join();
+            } else {
                 reply.setResult(ByteString.copyFrom(
                         log.appendEntry(request.getEntry().toByteArray()).join().result()));
             }

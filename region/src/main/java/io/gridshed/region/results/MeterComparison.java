@@ -13,6 +13,7 @@ import io.gridshed.core.verification.VerificationParameters;
 import io.gridshed.protocol.message.DeviceType;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -20,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Marks the homes whose devices report more energy in the window than passed the revenue meter. Generation or storage would explain
- * that, so a home that has a battery or has exported is not marked. A mark changes no figure.
+ * that, so a home that has a battery or has exported is not marked. That mark changes no figure. Also marks the treated homes with a shared meter.
  */
 record MeterComparison(HomeParticipants homes, StoredReadings readings, DeviceRegistry registry)
         implements ParticipantPages {
@@ -38,10 +39,21 @@ record MeterComparison(HomeParticipants homes, StoredReadings readings, DeviceRe
     public List<Participant> listParticipants(int pageIndex, List<ResultRow> previousRows) {
         List<Participant> page = homes.listParticipants(pageIndex, previousRows);
         RoaringBitmap contradicted = findContradictedHomes(page, previousRows);
+        Set<String> sharedHomeIds = readings.premises()
+                .findSharedHomes(
+                        page.stream()
+                                .filter(Participant::treated)
+                                .map(Participant::homeId)
+                                .toList(),
+                        readings.readingsIndex(),
+                        readings.parameters().windowStart().toEpochMilli(),
+                        readings.parameters().windowEnd().toEpochMilli());
         return page.stream()
-                .map(home -> contradicted.contains(home.deviceIndex())
-                        ? home.withMetering(Participant.CONTRADICTED_METERING)
-                        : home)
+                .map(home -> sharedHomeIds.contains(home.homeId())
+                        ? home.withMetering(Participant.SHARED_METERING)
+                        : contradicted.contains(home.deviceIndex())
+                                ? home.withMetering(Participant.CONTRADICTED_METERING)
+                                : home)
                 .toList();
     }
 

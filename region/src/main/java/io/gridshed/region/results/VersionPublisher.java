@@ -45,7 +45,9 @@ import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
@@ -151,17 +153,20 @@ final class VersionPublisher implements AutoCloseable {
                     SettlementMethod.parseName(request.getMethod()));
             DeviceRegistry registry = control.getState().getRegistry();
             var devices = new RoaringBitmap();
-            request.getDeviceIdsList().stream()
-                    .mapToInt(registry::findDeviceIndex)
-                    .filter(index -> index != DeviceIdTable.NOT_FOUND
-                            && registry.isOwnedAt(
-                                    index, readings.parameters().windowStart().toEpochMilli()))
-                    .forEach(devices::add);
+            Map<Integer, String> homeIds = new HashMap<>();
+            for (int position = 0; position < request.getDeviceIdsCount(); position++) {
+                int index = registry.findDeviceIndex(request.getDeviceIds(position));
+                if (index != DeviceIdTable.NOT_FOUND
+                        && registry.isOwnedAt(
+                                index, readings.parameters().windowStart().toEpochMilli())) {
+                    devices.add(index);
+                    homeIds.put(index, position < request.getHomeIdsCount() ? request.getHomeIds(position) : "");
+                }
+            }
             ReadingSource meters = readings.parameters().resolveSource() == MeterSource.DEVICES
                     ? source
                     : premises.createHomeSource(
-                            readings.parameters().intervalSeconds(),
-                            index -> devices.contains(index) ? registry.getHomeId(index) : "");
+                            readings.parameters().intervalSeconds(), index -> homeIds.getOrDefault(index, ""));
             return SummedLoad.computeLoad(
                     readings.parameters(),
                     devices,

@@ -96,8 +96,12 @@ record VersionReader(ResultStore store, ReadingSource source, PremisesSource pre
         if (deviceIndex == DeviceIdTable.NOT_FOUND || manifest.parameters().resolveSource() == MeterSource.DEVICES) {
             return deviceIndex;
         }
-        String homeId =
-                registry.getCurtailedRecord(manifest.eventId(), deviceIndex).getHomeId();
+        String homeId = registry.streamEarlierRecords(deviceIndex, deviceIndex + 1)
+                .filter(earlier -> earlier.getEndMillis()
+                        >= manifest.parameters().windowStart().toEpochMilli())
+                .findFirst()
+                .map(earlier -> earlier.getDevice().getHomeId())
+                .orElse(registry.getHomeId(deviceIndex));
         for (int pageIndex = deviceIndex / Verifier.PAGE_SIZE; pageIndex >= 0 && !homeId.isEmpty(); pageIndex--) {
             for (ResultRow row : version.readRows(pageIndex)) {
                 if (row.participant().homeId().equals(homeId)) {

@@ -395,6 +395,27 @@ class DeviceStatusReaderTest {
     }
 
     @Test
+    void withdrawsTheConfirmationOfADeviceThatIsHeardButReceivesNoRenewal() {
+        advanceTo(START);
+        confirmState(true);
+        advanceTo(requireNonNull(getLiveState().expiresAt()));
+        observations.recordContact(0, now.toEpochMilli());
+
+        assertThat(getLiveState().isConfirmed()).isFalse();
+    }
+
+    @Test
+    void keepsTheConfirmationOfADeviceThatConfirmsEachRenewalWithinThreeMinutes() {
+        advanceTo(START);
+        while (now.isBefore(END)) {
+            confirmState(true);
+            advanceTo(now.plus(Duration.ofMinutes(3)).minusSeconds(10));
+
+            assertThat(getLiveState().isConfirmed() || !now.isBefore(END)).isTrue();
+        }
+    }
+
+    @Test
     void datesTheReleaseAtTheEndByTheDevicesOwnReturn() {
         advanceTo(START);
         Instant restoreTime = getCurtailment().until();

@@ -7,6 +7,7 @@ import io.gridshed.core.dispatch.PartitionReader;
 import io.gridshed.core.format.Bitmaps;
 import io.gridshed.core.observation.DeviceObservations;
 import io.gridshed.core.observation.proto.EventCounts;
+import io.gridshed.core.region.proto.ConfirmationsEntry;
 import io.gridshed.core.region.proto.EventSpec;
 import io.gridshed.core.region.proto.RoundEntry;
 import java.util.stream.IntStream;
@@ -64,6 +65,18 @@ class EventCountCacheTest {
         observations.recordConfirmation(0, control.getState().getAppliedIndex());
 
         assertThat(getCounts().getUnconfirmedReleaseCount()).isEqualTo(DEVICE_COUNT - 1);
+    }
+
+    @Test
+    void countsNoReleaseWhoseConfirmationIsOnlyInTheLog() {
+        control.applyEntry(control.createEntry()
+                .setEventSpec(spec.toBuilder().setRevision(2).setIsCancelled(true)));
+        control.applyEntry(control.createEntry()
+                .setConfirmations(ConfirmationsEntry.newBuilder()
+                        .setDevices(Bitmaps.encodeBitmap(RoaringBitmap.bitmapOfRange(3, DEVICE_COUNT)))
+                        .setObservedLogIndex(control.getState().getAppliedIndex())));
+
+        assertThat(getCounts().getUnconfirmedReleaseCount()).isEqualTo(3);
     }
 
     @Test

@@ -26,6 +26,7 @@ import io.gridshed.server.cluster.SecretGenerator;
 import io.gridshed.server.node.NodeContext;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.rpc.RpcServer;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -38,8 +39,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,7 @@ class CellQueryExecutorTest {
     private final RegionStateMachine state = new RegionStateMachine();
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Integer> unresponsiveNodes = ConcurrentHashMap.newKeySet();
+    private final Set<Context> unansweredCalls = ConcurrentHashMap.newKeySet();
 
     /** The nodes' monotonic time. It advances only on request, so that a busy machine causes no timeout. */
     private final AtomicLong nowNanos = new AtomicLong();
@@ -134,6 +138,11 @@ class CellQueryExecutorTest {
     }
 
     private void recordContacts() {
+        startRecordingContacts();
+        awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+    }
+
+    private void startRecordingContacts() {
         awaitRowCount(0);
         for (Node node : nodes) {
             int[] deviceIndexes = node.digests()
@@ -146,7 +155,22 @@ class CellQueryExecutorTest {
                     .forEach(deviceIndex -> node.digests().getObservations().recordContact(deviceIndex, HEARD_MILLIS));
             node.digests().addHeardDevices(IntArrayList.wrap(deviceIndexes), true);
         }
-        awaitRowCount(NodeRanks.REPLICA_COUNT * DEVICE_COUNT);
+    }
+
+    @Test
+    void answersWithoutASilentZoneBeforeTheAnswerTimeout(@TempDir Path path) throws IOException {
+        startCell(path, config -> config.withZones(List.of("a", "b", "c")));
+        startRecordingContacts();
+        awaitReplicas();
+        RegionObservations observations = nodes.getFirst().observations();
+        assertThat(observations.countHeardDevices(HEARD_MILLIS)).isEqualTo(DEVICE_COUNT);
+
+        unresponsiveNodes.addAll(List.of(1, 4));
+
+        assertThat(runWithAdvancingTime(Duration.ofMillis(1400), () -> observations.countHeardDevices(HEARD_MILLIS)))
+                .isEqualTo(DEVICE_COUNT);
+        await().atMost(TIMEOUT).until(() -> unansweredCalls.size() >= 2);
+        assertThat(unansweredCalls).noneMatch(call -> call.getDeadline().timeRemaining(TimeUnit.SECONDS) < 1);
     }
 
     @Test
@@ -214,6 +238,10 @@ class CellQueryExecutorTest {
     }
 
     private void startCell(Path path) throws IOException {
+        startCell(path, UnaryOperator.identity());
+    }
+
+    private void startCell(Path path, UnaryOperator<ClusterConfig> editConfig) throws IOException {
         var enrollment = EnrollDevices.newBuilder();
         IntStream.range(0, DEVICE_COUNT)
                 .forEach(index ->
@@ -228,8 +256,8 @@ class CellQueryExecutorTest {
                 .setSetEpoch(SetEpoch.newBuilder().setCellId("cell").setEpoch(1)));
         applyChange(RegistryChange.newBuilder().setCenterSequence(2).setEnrollDevices(enrollment));
         directory = ClusterDirectory.locateCluster(path);
-        ClusterConfig config =
-                new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, CELL_SIZE, 0, 300).createConfigOnFreePorts();
+        ClusterConfig config = editConfig.apply(
+                new ClusterLayout(List.of("north"), ZoneOffset.UTC, 1, CELL_SIZE, 0, 300).createConfigOnFreePorts());
         SecretGenerator.generateSecrets(
                 directory.getSecrets(), config, Instant.ofEpochMilli(SystemTimeSource.INSTANCE.getEpochMillis()));
         directory.writeConfig(config);
@@ -269,7 +297,9 @@ class CellQueryExecutorTest {
                 if (position == CELL_SIZE - 1) {
                     await().atMost(TIMEOUT).until(() -> nowNanos.get() >= delayedUntilNanos);
                 }
-                if (!unresponsiveNodes.contains(position)) {
+                if (unresponsiveNodes.contains(position)) {
+                    unansweredCalls.add(Context.current());
+                } else {
                     service.queryPartition(request, observer);
                 }
             }

@@ -130,6 +130,36 @@ class PremisesStoreTest {
         assertThat(readHomes(replica, replica.log.readBarrier().join())).isEmpty();
     }
 
+    @Test
+    void withholdsASharedReadingFromResults() throws IOException {
+        Replica replica = startReplica(null);
+        var batch = PremisesBatch.newBuilder().setImportId("file");
+        MeterReadings.Builder meter = batch.addMetersBuilder().setMeterId("m0");
+        meter.getHomesBuilder().addPeriodsBuilder().setHomeId("h0").setEndMillis(Long.MAX_VALUE);
+        int status = ValueStatus.createStatus(ValueStatus.ACTUAL, 0, 1);
+        var chunk = new ReadingChunk.Builder(GRID.getIntervalSeconds());
+        for (int offset = 0; offset < 2; offset++) {
+            chunk.tryAdd(
+                    GRID.getStartMillis(FIRST_INTERVAL + offset),
+                    7,
+                    0,
+                    0,
+                    offset == 0 ? status : ValueStatus.markShared(status));
+        }
+        meter.addChunksBuilder().setChunk(ByteString.copyFrom(chunk.build().getEncoded()));
+        replica.service.processBatch(batch.build(), /* isStored= */ true);
+        replica.service.appendCommit(createCommit("file", 1).build());
+        long index = replica.log.readBarrier().join();
+
+        assertThat(readHomes(replica, index)).isEqualTo(Map.of(0, 7));
+        PremisesState premises = replica.readings.getPremises();
+        long sharedMillis = GRID.getStartMillis(FIRST_INTERVAL + 1);
+        assertThat(premises.findSharedHomes(List.of("h1", "h0"), index, sharedMillis, END_MILLIS))
+                .containsExactly("h0");
+        assertThat(premises.findSharedHomes(List.of("h0"), index, GRID.getStartMillis(FIRST_INTERVAL), sharedMillis))
+                .isEmpty();
+    }
+
     private static PremisesCommit.Builder createCommit(String importId, int batchCount) {
         return PremisesCommit.newBuilder().setImportId(importId).setBatchCount(batchCount);
     }

@@ -263,10 +263,10 @@ class ReadingsLogTest {
         RegisterStore registers = createRegisterStore(log);
         var first = new MeterRegister(toMillis(1), 60, /* isInterpolated= */ false);
         var second = new MeterRegister(toMillis(2), 70, /* isInterpolated= */ true);
-        var conflicting = new MeterRegister(toMillis(2), 71, /* isInterpolated= */ false);
+        var conflicting = new MeterRegister(toMillis(2), 71, /* isInterpolated= */ true);
         registers.mergeRegisters(3, RegisterSet.fromRegisters(List.of(second))).join();
         RegisterSet expected = registers
-                .mergeRegisters(3, RegisterSet.fromCompletePeriod(first, conflicting))
+                .mergeRegisters(3, RegisterSet.fromCompletePeriod(List.of(first, conflicting)))
                 .join();
         assertThat(expected.listRegisters()).containsExactly(first, second);
         assertThat(expected.isCompleteAt(toMillis(1))).isTrue();

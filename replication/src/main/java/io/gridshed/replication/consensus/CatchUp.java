@@ -5,11 +5,14 @@ import io.gridshed.replication.LogOptions;
 import io.gridshed.replication.LogPeer;
 import io.gridshed.replication.proto.ReplicaStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,7 @@ public final class CatchUp {
 
     private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(200);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
     private final LogOptions options;
@@ -65,29 +69,52 @@ public final class CatchUp {
     }
 
     private void queryPeers() {
-        // A candidate stops counting votes after the longest election timeout. Twice that leaves a margin.
-        boolean haveOldElectionsEnded = sinceStart
-                        .elapsed()
-                        .compareTo(options.tuning().electionTimeout().multipliedBy(4))
-                > 0;
-        knownPeers.addAll(replica.getMembers());
-        ReplicaStatus localStatus = replica.getStatus();
-        Map<String, ReplicaStatus> replies = peers.collectStatuses(
-                knownPeers.stream()
-                        .filter(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId()))
-                        .toList(),
-                STATUS_TIMEOUT);
-        replies.putIfAbsent(options.nodeId(), localStatus);
-        // This replica's own membership may be as old as its disk.
-        replies.values().stream()
-                .flatMap(status -> Members.getVoterSets(status).stream())
-                .flatMap(List::stream)
-                .forEach(knownPeers::add);
-        switch (RestartRule.evaluateReplies(options.nodeId(), replies, haveOldElectionsEnded, fenceTerm)) {
+        switch (awaitDecision()) {
             case RestartRule.Bounds bounds -> voteFilter.updateBounds(bounds);
             case RestartRule.Fence fence -> requestFence(fence);
             case RestartRule.Wait wait -> reportWaiting(wait.reason());
         }
+    }
+
+    /** Runs one round of status requests. The rule holds for any subset of replies, so the round ends once they suffice. */
+    private RestartRule.Decision awaitDecision() {
+        boolean hadOldElectionsEnded = haveOldElectionsEnded();
+        knownPeers.addAll(replica.getMembers());
+        ReplicaStatus localStatus = replica.getStatus();
+        Map<String, ReplicaStatus> peerReplies = new ConcurrentHashMap<>();
+        CompletableFuture<Void> round = peers.requestStatuses(
+                knownPeers.stream()
+                        .filter(peer -> peer.isVoter() && !peer.nodeId().equals(options.nodeId()))
+                        .toList(),
+                STATUS_TIMEOUT,
+                peerReplies);
+        while (true) {
+            round.copy()
+                    .orTimeout(EVALUATION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(_ -> null)
+                    .join();
+            boolean isRoundComplete = round.isDone();
+            Map<String, ReplicaStatus> replies = new HashMap<>(peerReplies);
+            replies.putIfAbsent(options.nodeId(), localStatus);
+            // This replica's own membership may be as old as its disk.
+            replies.values().stream()
+                    .flatMap(status -> Members.getVoterSets(status).stream())
+                    .flatMap(List::stream)
+                    .forEach(knownPeers::add);
+            RestartRule.Decision decision =
+                    RestartRule.evaluateReplies(options.nodeId(), replies, hadOldElectionsEnded, fenceTerm);
+            if (isRoundComplete || (hadOldElectionsEnded && !(decision instanceof RestartRule.Wait))) {
+                return decision;
+            }
+            if (!hadOldElectionsEnded && haveOldElectionsEnded()) {
+                return new RestartRule.Wait("the round began too early to omit the voters that have not answered");
+            }
+        }
+    }
+
+    /** A candidate stops counting votes after the longest election timeout. Twice that leaves a margin. */
+    private boolean haveOldElectionsEnded() {
+        return sinceStart.elapsed().compareTo(options.tuning().electionTimeout().multipliedBy(4)) > 0;
     }
 
     /** A failed request needs no handling: the next round of replies shows who has fenced the term. */

@@ -22,10 +22,10 @@ import java.util.stream.Stream;
 public final class LeadershipTransferPolicy {
     static final Duration TRANSFER_DELAY = Duration.ofSeconds(3);
 
-    /** A stalled log prevents every duty, and a replica that has not caught up performs none. */
+    /** A stalled log is worst, and then a replica that has not caught up. */
     private static final Comparator<ReplicaStatus> BY_IMPAIRMENT = Comparator.comparing(ReplicaStatus::getIsStalled)
             .thenComparing(status -> !status.getIsReady())
-            .thenComparingInt(ReplicaStatus::getFailedDutiesCount);
+            .thenComparingInt(ReplicaStatus::getFailedChecksCount);
 
     private final Ticker ticker;
     private final Runnable noOpAppender;
@@ -42,7 +42,7 @@ public final class LeadershipTransferPolicy {
     }
 
     public static boolean isImpaired(ReplicaStatus status) {
-        return status.getIsStalled() || !status.getIsReady() || status.getFailedDutiesCount() > 0;
+        return status.getIsStalled() || !status.getIsReady() || status.getFailedChecksCount() > 0;
     }
 
     /** Evaluates one round of replies from the other voters. Returns the node id of the successor, if one is due. */
@@ -77,7 +77,7 @@ public final class LeadershipTransferPolicy {
                 .findFirst();
     }
 
-    /** Forgets earlier rounds. Call it while this node is no impaired leader, and after each handover. */
+    /** Forgets earlier rounds. Call it while this node is no impaired leader, and after each leadership transfer. */
     public void clearCandidates() {
         startNanosByCandidate.clear();
     }

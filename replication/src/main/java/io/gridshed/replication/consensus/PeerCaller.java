@@ -20,13 +20,18 @@ public interface PeerCaller {
     /** Blocks until each of {@code peers} has answered or failed. Returns the replies by node id, in a mutable map. */
     default Map<String, ReplicaStatus> collectStatuses(List<LogPeer> peers, Duration timeout) {
         Map<String, ReplicaStatus> replies = new ConcurrentHashMap<>();
-        CompletableFuture.allOf(peers.stream()
-                        .map(peer -> getStatus(peer)
-                                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-                                .thenAccept(status -> replies.put(status.getNodeId(), status))
-                                .exceptionally(_ -> null))
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
+        requestStatuses(peers, timeout, replies).join();
         return replies;
+    }
+
+    /** Adds each reply to {@code replies}, by node id. The future completes once each of {@code peers} has answered or failed. */
+    default CompletableFuture<Void> requestStatuses(
+            List<LogPeer> peers, Duration timeout, Map<String, ReplicaStatus> replies) {
+        return CompletableFuture.allOf(peers.stream()
+                .map(peer -> getStatus(peer)
+                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                        .thenAccept(status -> replies.put(status.getNodeId(), status))
+                        .exceptionally(_ -> null))
+                .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -1,4 +1,4 @@
-/** The rules that Gridshed adds to Raft, which docs/replication.md describes. They use no Raft library. */
+/** The rules that Gridshed adds to Raft, which docs/internals/replication.md describes. They use no Raft library. */
 @NullMarked
 package io.gridshed.replication.consensus;
 

@@ -46,7 +46,7 @@ final class LeaderSupervisor {
         stepDownWithoutMajority();
         restartStoppedAppenders();
         markMembersCaughtUp();
-        handOverIfImpaired();
+        transferLeadershipIfImpaired();
     }
 
     /** Ratis checks its majority only when it has no other work, so never while requests arrive. */
@@ -91,7 +91,7 @@ final class LeaderSupervisor {
                 .forEach(FollowerAppender::markCaughtUp);
     }
 
-    private void handOverIfImpaired() {
+    private void transferLeadershipIfImpaired() {
         ReplicaStatus status = replica.getStatus();
         if (!replica.getInfo().isLeader() || !LeadershipTransferPolicy.isImpaired(status)) {
             transferPolicy.clearCandidates();
@@ -106,15 +106,15 @@ final class LeaderSupervisor {
                         peers.collectStatuses(otherVoters, STATUS_TIMEOUT).values())
                 .ifPresent(successorId -> {
                     LOG.warn(
-                            "Node {} hands log {} over to node {}: is_stalled={} is_ready={} failed_duties={}",
+                            "Node {} transfers the leadership of log {} to node {}: is_stalled={} is_ready={} failed_checks={}",
                             options.nodeId(),
                             options.groupName(),
                             successorId,
                             status.getIsStalled(),
                             status.getIsReady(),
-                            status.getFailedDutiesList());
+                            status.getFailedChecksList());
                     transferPolicy.clearCandidates();
-                    replica.handOver(successorId);
+                    replica.transferLeadership(successorId);
                 });
     }
 }

@@ -119,7 +119,7 @@ final class LocalReplica implements ReplicaView {
         division = server.getDivision(groupId);
         timeouts = BackoffProperties.installProperties(division, directory);
         reachability = new ReachabilityProbe(options.nodeId(), this, peers);
-        health.addDuty("inbound_connections", reachability::isReachable);
+        health.addCheck("inbound_connections", reachability::isReachable);
     }
 
     DivisionInfo getInfo() {
@@ -207,7 +207,7 @@ final class LocalReplica implements ReplicaView {
                 .setIsStalled(health.isStalled())
                 .setIsDiskSlow(health.isDiskSlow())
                 .setUnreachableLeaderId(reachability.getUnreachableLeaderId())
-                .addAllFailedDuties(health.getFailedDuties())
+                .addAllFailedChecks(health.getFailedChecks())
                 .addAllVoterSets(getMembership().voterLists())
                 .build();
     }
@@ -311,7 +311,7 @@ final class LocalReplica implements ReplicaView {
     }
 
     /** Makes a voter the leader. Blocks for seconds. The caller repeats the call if this replica still leads. */
-    void handOver(String successorId) {
+    void transferLeadership(String successorId) {
         try {
             transferLeadershipTo(RaftPeerId.valueOf(successorId)).join();
         } catch (CompletionException refusal) {

@@ -320,8 +320,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void addLeaderDuty(String name, BooleanSupplier canPerform) {
-        replica.getHealth().addDuty(name, canPerform);
+    public void addLeaderHealthCheck(String name, BooleanSupplier isHealthy) {
+        replica.getHealth().addCheck(name, isHealthy);
     }
 
     @Override
@@ -427,7 +427,13 @@ public final class RaftLog implements ReplicatedLog {
 
     private void runTick() {
         if (replica.hasStopped()) {
-            failLog(new IllegalStateException("The Raft server stopped after an error or its removal from the group"));
+            if (stopLog()) {
+                LOG.warn(
+                        "Log {} has stopped. Unless an error precedes this, the node has left the group",
+                        options.groupName());
+                closeAndReport(new IllegalStateException(
+                        "The Raft server stopped after an error or its removal from the group"));
+            }
             return;
         }
         updateLeadership();
@@ -472,17 +478,21 @@ public final class RaftLog implements ReplicatedLog {
         return true;
     }
 
-    /** Closes the replica on a new thread, since the caller may be one that closing waits for. */
     private void failLog(Throwable error) {
         if (stopLog()) {
             LOG.error("Log {} in directory={} has failed", options.groupName(), options.directory(), error);
-            boolean mayBeRemoved = isStarted && !replica.getInfo().isAlive();
-            Thread.ofPlatform().name(options.groupName() + "-failure").start(() -> {
-                Uninterruptibles.sleepUninterruptibly(mayBeRemoved ? REMOVAL_EXIT_DELAY : Duration.ZERO);
-                options.fatalErrorHandler().accept(error);
-                close();
-            });
+            closeAndReport(error);
         }
+    }
+
+    /** Closes the replica on a new thread, since the caller may be one that closing waits for. */
+    private void closeAndReport(Throwable error) {
+        boolean mayBeRemoved = isStarted && !replica.getInfo().isAlive();
+        Thread.ofPlatform().name(options.groupName() + "-failure").start(() -> {
+            Uninterruptibles.sleepUninterruptibly(mayBeRemoved ? REMOVAL_EXIT_DELAY : Duration.ZERO);
+            options.fatalErrorHandler().accept(error);
+            close();
+        });
     }
 
     private void runGuarded(Runnable task) {

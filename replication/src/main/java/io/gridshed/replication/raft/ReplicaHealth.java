@@ -24,23 +24,23 @@ final class ReplicaHealth {
     private final StallDetector flushDetector = new StallDetector(FLUSH_TIMEOUT, Ticker.systemTicker());
     private final StallDetector applyDetector = new StallDetector(APPLY_TIMEOUT, Ticker.systemTicker());
     private final SlowFlushDetector slowFlushDetector = new SlowFlushDetector(Ticker.systemTicker());
-    private final Map<String, BooleanSupplier> checksByDuty = new ConcurrentSkipListMap<>();
+    private final Map<String, BooleanSupplier> checksByName = new ConcurrentSkipListMap<>();
     /** An earlier commit index, which moves on once it is applied. */
     private long awaitedIndex = -1;
 
     private boolean hasApplyBacklog;
     private volatile boolean isStalled;
     private volatile boolean isDiskSlow;
-    private volatile List<String> failedDuties = List.of();
+    private volatile List<String> failedChecks = List.of();
 
     ReplicaHealth() {
         // No entry commits before the leader's own flush, and every read barrier waits for it.
-        addDuty("disk", () -> !slowFlushDetector.isPersistentlySlow());
-        addDuty("apply_backlog", () -> !hasApplyBacklog);
+        addCheck("disk", () -> !slowFlushDetector.isPersistentlySlow());
+        addCheck("apply_backlog", () -> !hasApplyBacklog);
     }
 
-    void addDuty(String name, BooleanSupplier check) {
-        checksByDuty.put(name, check);
+    void addCheck(String name, BooleanSupplier check) {
+        checksByName.put(name, check);
     }
 
     void updateHealth(RaftServer.Division division) {
@@ -50,12 +50,12 @@ final class ReplicaHealth {
         boolean isApplyStalled = applyDetector.detectStall(appliedIndex, log.getLastCommittedIndex());
         awaitedIndex = appliedIndex >= awaitedIndex ? log.getLastCommittedIndex() : awaitedIndex;
         // A leader refuses proposals only until it has applied its term's first entry. A later backlog may come from
-        // the leader's own work, and would follow a handover.
+        // the leader's own work, and would follow a leadership transfer.
         hasApplyBacklog =
                 backlogDetector.detectStall(awaitedIndex, appliedIndex < awaitedIndex ? Long.MAX_VALUE : awaitedIndex)
                         && !division.getInfo().isLeaderReady();
         isStalled = isFlushStalled || isApplyStalled;
-        failedDuties = checksByDuty.entrySet().stream()
+        failedChecks = checksByName.entrySet().stream()
                 .filter(entry -> !entry.getValue().getAsBoolean())
                 .map(Map.Entry::getKey)
                 .toList();
@@ -76,7 +76,7 @@ final class ReplicaHealth {
         return isDiskSlow;
     }
 
-    List<String> getFailedDuties() {
-        return failedDuties;
+    List<String> getFailedChecks() {
+        return failedChecks;
     }
 }

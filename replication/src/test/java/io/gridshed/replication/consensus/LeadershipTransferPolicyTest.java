@@ -47,7 +47,7 @@ class LeadershipTransferPolicyTest {
     }
 
     @Test
-    void ranksStalledLogBelowFailedDutiesAndCatchUp() {
+    void ranksStalledLogBelowFailedChecksAndCatchUp() {
         ReplicaStatus stalled = createStatus("a").toBuilder().setIsStalled(true).build();
         ReplicaStatus starting =
                 createStatus("b", "north").toBuilder().setIsReady(false).build();
@@ -154,11 +154,11 @@ class LeadershipTransferPolicyTest {
         return rule.selectSuccessor(leader, List.of(voters));
     }
 
-    private static ReplicaStatus createStatus(String nodeId, String... failedDuties) {
+    private static ReplicaStatus createStatus(String nodeId, String... failedChecks) {
         return ReplicaStatus.newBuilder()
                 .setNodeId(nodeId)
                 .setIsReady(true)
-                .addAllFailedDuties(List.of(failedDuties))
+                .addAllFailedChecks(List.of(failedChecks))
                 .build();
     }
 }

@@ -25,11 +25,12 @@ class ImpairedLeaderTest {
     Path directory;
 
     @Test
-    void handsOverToTheVoterThatCanPerformTheDuty() throws IOException {
+    void transfersLeadershipToTheVoterThatPassesTheHealthCheck() throws IOException {
         try (var group = TestGroup.startVoters(directory, 3)) {
             int capableNode = (group.awaitLeader() + 1) % 3;
 
-            IntStream.range(0, 3).forEach(node -> group.getLog(node).addLeaderDuty("route", () -> node == capableNode));
+            IntStream.range(0, 3)
+                    .forEach(node -> group.getLog(node).addLeaderHealthCheck("route", () -> node == capableNode));
 
             awaitCondition().until(() -> group.getLog(capableNode).getStatus().isLeader());
         }

@@ -137,8 +137,8 @@ public final class ArchivedLog implements ReplicatedLog {
     }
 
     @Override
-    public void addLeaderDuty(String name, BooleanSupplier canPerform) {
-        log.addLeaderDuty(name, canPerform);
+    public void addLeaderHealthCheck(String name, BooleanSupplier isHealthy) {
+        log.addLeaderHealthCheck(name, isHealthy);
     }
 
     @Override

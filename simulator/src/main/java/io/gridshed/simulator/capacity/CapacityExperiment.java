@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The timelines that the capacity model runs. docs/capacity-model.md describes each. */
+/** The timelines that the capacity model runs. docs/internals/capacity-model.md describes each. */
 public enum CapacityExperiment {
     QUIET,
     STORM_BURST,
@@ -22,6 +22,8 @@ public enum CapacityExperiment {
     DISPATCH_AFTER_LOSS,
     CANCEL_AFTER_LOSS,
     SUCCESSIVE_LOSSES,
+    ZONE_LOSS,
+    ZONE_LOSS_WITHOUT_READINGS,
     OVERLOAD;
 
     /** The demands of {@link #OVERLOAD}, as multiples of the cell's capacity. */
@@ -57,6 +59,8 @@ public enum CapacityExperiment {
             case DISPATCH_AFTER_LOSS -> runDispatchAfterLoss(run, /* gapSeconds= */ 0);
             case CANCEL_AFTER_LOSS -> runCancelAfterLoss(run);
             case SUCCESSIVE_LOSSES -> runDispatchAfterLoss(run, /* gapSeconds= */ 150);
+            case ZONE_LOSS -> runZoneLoss(run, /* hasReadingsLog= */ true);
+            case ZONE_LOSS_WITHOUT_READINGS -> runZoneLoss(run, /* hasReadingsLog= */ false);
             case OVERLOAD -> runOverload(run);
         }
         return run.figures;
@@ -142,6 +146,25 @@ public enum CapacityExperiment {
         run.measureRound("event", 0.5, ROUND_COMMIT_SECONDS, 100);
         loseTwoNodes(run.cell, /* gapSeconds= */ 0);
         run.measureCancel(CANCEL_COMMIT_SECONDS, 120);
+    }
+
+    /** The leader's zone loses power for 80 s, while the devices upload their first reading. */
+    private static void runZoneLoss(ExperimentRun run, boolean hasReadingsLog) {
+        ModelCell cell = run.cell;
+        int zoneCount = cell.parameters.zoneCount();
+        Checks.checkInput(zoneCount >= 3, "zone_count=" + zoneCount + " must be at least 3");
+        List<ModelNode> zone = cell.nodes.stream()
+                .filter(node -> node.nodeIndex % zoneCount == 0)
+                .toList();
+        cell.runFor(2 * cell.readingIntervalSeconds - START_SECONDS - 50);
+        run.measureRates("idle", 55);
+        cell.isReadingsLogStalled = !hasReadingsLog;
+        cell.cutLeaderPower();
+        zone.forEach(ModelNode::cutPower);
+        run.measureRound("event", 0.25, ModelCell.ELECTION_SECONDS + ROUND_COMMIT_SECONDS, 62);
+        cell.scheduleAction(18, () -> zone.forEach(ModelNode::startProcess));
+        run.measureCancel(CANCEL_COMMIT_SECONDS, 68);
+        run.measureRates("returned", 20);
     }
 
     /** The fourth node and then the first, which is the leader, lose power. Of three zones, they share one. */

@@ -7,7 +7,7 @@ import io.gridshed.client.format.Mappers;
 import java.util.Map;
 
 /**
- * The cell at its full size. docs/capacity-model.md describes each parameter.
+ * The cell at its full size. docs/internals/simulator.md lists the parameters.
  *
  * @param scale the divisor of the device count and of every capacity
  * @param shardCores the cores that the shards of one node get together

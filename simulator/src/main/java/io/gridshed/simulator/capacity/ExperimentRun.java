@@ -34,6 +34,7 @@ final class ExperimentRun {
         counters.put("device_datagrams", () -> cell.deviceDatagramCount);
         counters.put("completed_syncs", () -> cell.completedSyncCount);
         counters.put("handshakes", () -> cell.handshakeCount);
+        counters.put("uploads", () -> cell.uploadCount);
         counters.put("pushes", this::countPushes);
         counters.put("inbound_drops", () -> cell.sumOverNodes(node -> node.link.inbound.getDroppedCount()));
         counters.put("outbound_drops", () -> cell.sumOverNodes(node -> node.link.outbound.getDroppedCount()));

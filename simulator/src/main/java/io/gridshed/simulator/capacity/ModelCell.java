@@ -32,6 +32,8 @@ final class ModelCell implements TimeSource {
     long nodeDatagramCount;
     long completedSyncCount;
     long handshakeCount;
+    long uploadCount;
+    boolean isReadingsLogStalled;
 
     private final Bottleneck fleetProcessors = new Bottleneck(events, FLEET_QUEUE_MICROS);
     private final ModelDevice.Factory devices;

@@ -93,6 +93,7 @@ final class ModelHome {
     void sendDatagram(int serverPort, byte[] datagram, MessageKind kind) {
         if (isLinkUp) {
             cell.deviceDatagramCount++;
+            cell.uploadCount += kind == MessageKind.UPLOAD || kind == MessageKind.BACKLOG_UPLOAD ? 1 : 0;
             long confirmedIndex = kind.confirmsAppliedState() ? appliedIndex : 0;
             cell.runOnFleetProcessors(() -> transmitDatagram(serverPort, datagram, kind, confirmedIndex));
         }

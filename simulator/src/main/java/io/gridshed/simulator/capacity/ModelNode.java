@@ -1,6 +1,7 @@
 package io.gridshed.simulator.capacity;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine: its link, its connections to its peers, and the gateway process while it has power. */
 final class ModelNode {
     private static final int PORT_COUNT = 3;
+    private static final int MAX_VOTER_COUNT = 6;
 
     final int nodeIndex;
     final NodeLink link;
@@ -88,15 +90,16 @@ final class ModelNode {
         }
     }
 
-    /** Sends a request to every node, and runs {@code completion} when a majority has answered. */
+    /** Sends a request to every voter, and runs {@code completion} when a majority has answered. */
     void callMajority(int byteCount, Runnable completion) {
         int[] answerCount = {0};
-        for (ModelNode peer : cell.nodes) {
+        List<ModelNode> voters = cell.nodes.subList(0, Math.min(cell.nodes.size(), MAX_VOTER_COUNT));
+        for (ModelNode peer : voters) {
             sendToPeer(
                     peer,
                     byteCount,
                     () -> peer.sendToPeer(this, 0, () -> {
-                        if (++answerCount[0] == cell.nodes.size() / 2 + 1) {
+                        if (++answerCount[0] == voters.size() / 2 + 1) {
                             completion.run();
                         }
                     }));

@@ -4,12 +4,14 @@ import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /** A node's side of the readings log. It stores nothing, but its entries cross the links to the leader and onward. */
 final class ModelReadingSink implements ReadingSink {
     private static final int COMPRESSION_RATIO = 4;
     private static final long COMMIT_INTERVAL_MICROS = 1000 * EventQueue.MILLISECOND;
     private static final long APPEND_TIMEOUT_MICROS = 5 * EventQueue.SECOND;
+    private static final long STALLED_APPEND_MICROS = 20 * EventQueue.SECOND;
     private static final long CREDIT_WINDOW_BYTES = 16L << 20;
 
     long submittedChunkCount;
@@ -33,7 +35,7 @@ final class ModelReadingSink implements ReadingSink {
         long delayMicros =
                 priority == Priority.BACKLOG ? 0 : Math.floorMod(-cell.events.getNowMicros(), COMMIT_INTERVAL_MICROS);
         cell.events.scheduleTask(delayMicros, () -> appendEntry(byteCount / COMPRESSION_RATIO, commit));
-        return commit.thenRun(() -> pendingBacklogBytes -= backlogBytes);
+        return commit.whenComplete((_, _) -> pendingBacklogBytes -= backlogBytes);
     }
 
     @Override
@@ -43,6 +45,10 @@ final class ModelReadingSink implements ReadingSink {
 
     private void appendEntry(int byteCount, CompletableFuture<Void> commit) {
         ModelNode leader = cell.getLeader();
+        if (cell.isReadingsLogStalled) {
+            cell.events.scheduleTask(STALLED_APPEND_MICROS, () -> commit.completeExceptionally(new TimeoutException()));
+            return;
+        }
         if (!leader.isRunning()) {
             cell.events.scheduleTask(COMMIT_INTERVAL_MICROS, () -> appendEntry(byteCount, commit));
             return;

@@ -16,9 +16,6 @@ import java.util.List;
 final class CancelDeliveryChecker extends PromiseChecker {
     private static final long DELIVERY_WINDOW_MICROS = Command.DELIVERY_WINDOW_MILLIS * 1000;
 
-    /** How long after the end of a node's send window a connector may write a curtailment to a charger. */
-    private static final long CHARGER_SEND_MICROS = 8 * RunFacts.MICROS_PER_SECOND;
-
     /** Whether a state newer than the applied one has entered the device's link since that last came up. */
     private final boolean[] hasNewerInTransit;
 
@@ -47,8 +44,7 @@ final class CancelDeliveryChecker extends PromiseChecker {
             case TRANSMITTED -> {
                 if (command != null) {
                     hasNewerInTransit[device] |= facts.deviceStates.compareWithApplied(device, command) > 0;
-                    long sendMicros = facts.devices.getAttributes(device).isCharger() ? CHARGER_SEND_MICROS : 0;
-                    checkTimeliness(device, row, command, sendMicros + RunFacts.TRANSIT_MICROS + row.lagMicros());
+                    checkTimeliness(device, row, command, RunFacts.TRANSIT_MICROS + row.lagMicros());
                 }
             }
             case APPLIED -> {

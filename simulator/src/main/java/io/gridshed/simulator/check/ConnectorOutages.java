@@ -53,12 +53,8 @@ final class ConnectorOutages {
         }
         Predicate<Server> isDown = isImpaired.or(startingProcesses::contains);
         processesBySite.asMap().forEach((site, processes) -> {
-            // An MQTT device finds a working process by itself. Other equipment stays with the one that it has.
-            boolean hasOutage = site.startsWith(Server.formatConnectorSite(ConnectorConfig.MQTT_KIND, ""))
-                    ? processes.stream().allMatch(isDown)
-                    : processes.stream().anyMatch(isDown);
             RangeSet<Long> periods = periodsBySite.computeIfAbsent(site, _ -> TreeRangeSet.create());
-            if (hasOutage) {
+            if (processes.stream().allMatch(isDown)) {
                 periods.add(Range.atLeast(record.startedMicros()));
             } else {
                 periods.remove(Range.atLeast(record.completedMicros()));

@@ -33,15 +33,11 @@ final class DeviceFacts {
             boolean isOptedOut) {
         /** Returns whether the device is behind an adapter, which may turn one desired state into several commands. */
         boolean isEquipment() {
-            return isCharger() || transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND);
+            return transport.equals(ConnectorConfig.OCPP_KIND) || transport.equals(ConnectorConfig.VENDOR_CLOUD_KIND);
         }
 
         String getConnectorName() {
             return vendorCloud.isEmpty() ? transport : vendorCloud;
-        }
-
-        boolean isCharger() {
-            return transport.equals(ConnectorConfig.OCPP_KIND);
         }
 
         /** Returns when the first move was sent, or {@link RunFacts#NEVER}. */

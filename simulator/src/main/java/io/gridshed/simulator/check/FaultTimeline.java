@@ -35,6 +35,7 @@ final class FaultTimeline {
     private final SetMultimap<String, Server> serversBySite = HashMultimap.create();
     private final Map<String, RangeSet<Long>> cutOffPeriods = new HashMap<>();
     private final Map<String, RangeSet<Long>> outagePeriods = new HashMap<>();
+    private final Map<Server, RangeSet<Long>> pausePeriods = new HashMap<>();
     private final RangeSet<Long> partitionPeriods = TreeRangeSet.create();
     private final Set<Link> blockedLinks = new HashSet<>();
     private final Set<Server> stoppedServers = new HashSet<>();
@@ -114,8 +115,29 @@ final class FaultTimeline {
                 .orElse(RunFacts.NEVER);
     }
 
+    /** Returns the end of a pause of a process of {@code connectorName} that includes {@code micros}, or else {@code micros}. */
+    long findEndOfPause(List<String> regions, String connectorName, long micros) {
+        return pausePeriods.entrySet().stream()
+                .filter(entry -> regions.stream()
+                        .anyMatch(region ->
+                                entry.getKey().site().equals(Server.formatConnectorSite(connectorName, region))))
+                .flatMap(entry -> Stream.ofNullable(entry.getValue().rangeContaining(micros)))
+                .mapToLong(Range::upperEndpoint)
+                .max()
+                .orElse(micros);
+    }
+
     private void addRecord(ServerFaultRecord record) {
         boolean wasPartitioned = !blockedLinks.isEmpty();
+        for (Server server : record.servers()) {
+            RangeSet<Long> pauses = pausePeriods.computeIfAbsent(server, _ -> TreeRangeSet.create());
+            switch (record.action()) {
+                case ServerStep.PAUSE -> pauses.add(Range.closedOpen(record.startedMicros(), RunFacts.NEVER));
+                case ServerStep.RESUME, ServerStep.CUT_POWER, ServerStep.RESTART ->
+                    pauses.remove(Range.atLeast(record.completedMicros()));
+                default -> {}
+            }
+        }
 
         switch (record.action()) {
             case ServerStep.CUT_POWER, ServerStep.PAUSE -> stoppedServers.addAll(record.servers());

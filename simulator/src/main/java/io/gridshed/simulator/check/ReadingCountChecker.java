@@ -39,8 +39,10 @@ final class ReadingCountChecker extends PromiseChecker {
 
         final BitSet excludedOffsets;
 
-        /** The counted readings, each multiplied by the event's share. */
-        final double shareSum;
+        final Map<Integer, Double> partialShares;
+
+        /** The other events' shares of the intervals in {@code requiredCount}. */
+        double requiredOtherShareSum;
 
         int requiredCount;
         int knownCount;
@@ -51,11 +53,21 @@ final class ReadingCountChecker extends PromiseChecker {
             this.actualWattHours = actualWattHours;
             this.excludedOffsets = excludedOffsets;
             isControl = row.isControl();
-            shareSum = readingCount
-                    - getPartialShares(row).values().stream()
-                            .mapToDouble(share -> 1 - share)
-                            .sum();
+            partialShares = getPartialShares(row);
             hasExactExclusions = row.excludedIntervals() != null;
+        }
+
+        /** Returns the counted readings, each multiplied by the event's share, or a lower bound if it is unknown which they are. */
+        double sumShares() {
+            return readingCount
+                    - (requiredCount == readingCount ? requiredOtherShareSum : sumOtherShares(0, Integer.MAX_VALUE));
+        }
+
+        double sumOtherShares(int fromOffset, int toOffset) {
+            return partialShares.entrySet().stream()
+                    .filter(entry -> fromOffset <= entry.getKey() && entry.getKey() < toOffset)
+                    .mapToDouble(entry -> 1 - entry.getValue())
+                    .sum();
         }
 
         int countClaimedIntervals(int fromOffset, int toOffset) {
@@ -230,6 +242,7 @@ final class ReadingCountChecker extends PromiseChecker {
         }
         if (hasArrived(version, device, readings.timeMicros())) {
             row.requiredCount += claimedCount;
+            row.requiredOtherShareSum += row.sumOtherShares(startOffset, getOffset(version, endSeconds));
         }
         if (claimedCount == readings.readingCount()) {
             row.knownCount += claimedCount;
@@ -278,7 +291,7 @@ final class ReadingCountChecker extends PromiseChecker {
             long unionSeconds =
                     Math.max(version.endSeconds, other.endSeconds) - Math.min(version.startSeconds, other.startSeconds);
             checkCase(
-                    row.shareSum + otherRow.shareSum <= (double) unionSeconds / intervalSeconds + SHARE_TOLERANCE,
+                    row.sumShares() + otherRow.sumShares() <= (double) unionSeconds / intervalSeconds + SHARE_TOLERANCE,
                     () -> describeRow(version, device) + ": counts an interval that " + other.key + " counts too");
         }
     }

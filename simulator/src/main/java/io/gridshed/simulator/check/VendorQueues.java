@@ -2,6 +2,7 @@ package io.gridshed.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.protocol.message.Command;
 import io.gridshed.simulator.history.DeviceLogKind;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last command that a vendor has accepted for each of its devices, which a {@code transmitted} row records. The
- * bounds of docs/vendor-clouds.md end there. Threads may update different devices concurrently.
+ * bounds of docs/reference/vendor-clouds.md end there. Threads may update different devices concurrently.
  */
 final class VendorQueues {
     /** The adapter's timeout of 5 s, plus the 30 s in which a vendor may still process the request. */
@@ -56,9 +57,16 @@ final class VendorQueues {
                 && row.timeMicros() - row.lagMicros() > newest.timeMicros() + REQUEST_LIFETIME_MICROS;
     }
 
-    /** Returns until when the vendor may accept a curtailment whose cancel was acknowledged at {@code cancelMicros}. */
+    /**
+     * Returns until when the vendor may accept a curtailment whose cancel was acknowledged at {@code cancelMicros}. Only a
+     * process that was paused while it could still write one extends that time.
+     */
     long findAcceptanceDeadline(int device, long cancelMicros) {
-        return findEndOfService(device, cancelMicros, DELIVERY_WINDOW_MICROS + REQUEST_LIFETIME_MICROS);
+        long lastWriteMicros = facts.faults.findEndOfPause(
+                facts.devices.getRegions(device),
+                facts.devices.getAttributes(device).getConnectorName(),
+                cancelMicros + DELIVERY_WINDOW_MICROS);
+        return LongMath.saturatedAdd(lastWriteMicros, REQUEST_LIFETIME_MICROS);
     }
 
     /** Returns the event of the last accepted command, if that is a curtailment. */

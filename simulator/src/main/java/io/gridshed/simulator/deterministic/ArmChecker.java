@@ -10,38 +10,18 @@ import io.gridshed.core.results.EventWindow;
 import io.gridshed.core.verification.BaselineMethod;
 import io.gridshed.core.verification.Participant;
 import io.gridshed.core.verification.VerificationParameters;
-import io.gridshed.simulator.deterministic.runtime.EventQueue;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Checks that no result would have a control in a treated home. It draws no random number. */
 final class ArmChecker {
     private final SimulationContext context;
     private final SimulatedCluster cluster;
 
-    /** Each device's home, or the empty string if it has had several. An event cannot follow a later change. */
-    private final Map<String, String> constantHomeIds = new HashMap<>();
-
     ArmChecker(SimulationContext context, SimulatedCluster cluster) {
         this.context = context;
         this.cluster = cluster;
-    }
-
-    /** Samples the home of each device, until the run ends. */
-    void startSampling() {
-        for (String region : SimulatedCluster.REGIONS) {
-            DeviceRegistry registry = cluster.getCellState(region).getRegistry();
-            for (int deviceIndex = 0; deviceIndex < registry.getDeviceCount(); deviceIndex++) {
-                constantHomeIds.merge(
-                        registry.getDeviceId(deviceIndex),
-                        registry.getHomeId(deviceIndex),
-                        (known, present) -> known.equals(present) ? known : "");
-            }
-        }
-        context.queue().scheduleTask(EventQueue.SECOND / 4, this::startSampling);
     }
 
     void checkEvents() {
@@ -68,9 +48,7 @@ final class ArmChecker {
                 /* minimumControlCount= */ 1);
         ListMultimap<String, Participant> devicesByHomeId = Multimaps.index(
                 new EventParticipants(event, List.of(), registry, parameters).listParticipants(0, List.of()),
-                device -> registry.getHomeId(device.deviceIndex()).equals(constantHomeIds.get(device.deviceId()))
-                        ? registry.getHomeId(device.deviceIndex())
-                        : "");
+                Participant::homeId);
         devicesByHomeId.asMap().forEach((homeId, devices) -> {
             if (!homeId.isEmpty()
                     && devices.stream().map(Participant::treated).distinct().count() > 1) {

@@ -32,17 +32,20 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One process of a connector, with the production link, on a host of its own. */
 final class SimulatedConnector implements LinkTransport {
     private static final long RUN_INTERVAL_MICROS = 100 * EventQueue.MILLISECOND;
+    private static final long PROBE_TIMEOUT_MICROS = 2 * EventQueue.SECOND;
 
     private final SimulationContext context;
     private final SimulatedCluster cluster;
     private final ConnectorIdentity identity;
     private final Host host;
+    private final Supplier<List<SimulatedConnector>> getRegionProcesses;
 
     private record SentCommand(String region, boolean isRelease) {}
 
@@ -55,7 +58,12 @@ final class SimulatedConnector implements LinkTransport {
     private boolean hasFault;
 
     SimulatedConnector(
-            SimulationContext context, SimulatedCluster cluster, String connectorName, ConnectorProcessConfig config) {
+            SimulationContext context,
+            SimulatedCluster cluster,
+            String connectorName,
+            ConnectorProcessConfig config,
+            Supplier<List<SimulatedConnector>> getRegionProcesses) {
+        this.getRegionProcesses = getRegionProcesses;
         this.context = context;
         this.cluster = cluster;
         identity = new ConnectorIdentity(connectorName, config.id());
@@ -136,10 +144,25 @@ final class SimulatedConnector implements LinkTransport {
         });
     }
 
+    private CompletableFuture<Boolean> isOtherProcessReady() {
+        var result = new CompletableFuture<Boolean>();
+        SimulatedProcess client = process;
+        for (SimulatedConnector other : getRegionProcesses.get()) {
+            client.sendMessage(other.process, () -> {
+                if (!equals(other) && other.link.getServingNodeCount() > 0) {
+                    other.process.sendMessage(client, () -> result.complete(true));
+                }
+            });
+        }
+        client.scheduleTask(PROBE_TIMEOUT_MICROS, () -> result.complete(false));
+        return result;
+    }
+
     private void startProcess() {
         process = new SimulatedProcess(host);
         var metrics = new SimpleMeterRegistry();
-        var startedLink = new ConnectorLink(cluster.getConfig(), host.getSite(), this, host, metrics);
+        var startedLink =
+                new ConnectorLink(cluster.getConfig(), host.getSite(), this, this::isOtherProcessReady, host, metrics);
         Counter failures = metrics.get("gridshed.connector.tasks.failed").counter();
         link = startedLink;
         backend = startedLink.createMqttBackend(

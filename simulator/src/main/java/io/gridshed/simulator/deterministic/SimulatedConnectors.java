@@ -25,7 +25,12 @@ final class SimulatedConnectors {
                     connector.name(),
                     region,
                     connector.listProcesses(region).stream()
-                            .map(process -> new SimulatedConnector(context, cluster, connector.name(), process))
+                            .map(process -> new SimulatedConnector(
+                                    context,
+                                    cluster,
+                                    connector.name(),
+                                    process,
+                                    () -> requireNonNull(processes.get(connector.name(), region))))
                             .toList()));
         }
     }

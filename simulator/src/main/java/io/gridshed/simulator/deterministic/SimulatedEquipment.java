@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedEquipment {
     private static final long POLL_INTERVAL_MICROS = 5 * EventQueue.SECOND;
 
+    /** Two ping intervals of an OCPP charger. */
+    private static final long SILENCE_TIMEOUT_MICROS = 30 * EventQueue.SECOND;
+
     /** As real adapters do, for the error of region time and of the equipment's clock. */
     private static final long END_MARGIN_MILLIS = 1000;
 
@@ -61,7 +64,9 @@ final class SimulatedEquipment {
     /** Opens a connection unless one works, and reports the power. It repeats itself. */
     void pollConnection() {
         Connection present = connection;
-        if (present == null || present.process.isKilled()) {
+        if (present == null
+                || present.process.isKilled()
+                || context.getNowMicros() - present.heardMicros >= SILENCE_TIMEOUT_MICROS) {
             reconnectEquipment();
         } else {
             boolean isCurtailing = running != null;
@@ -128,6 +133,7 @@ final class SimulatedEquipment {
         private final OrderedPath uplink = new OrderedPath(context);
         private final OrderedPath downlink = new OrderedPath(context);
         private @Nullable AttachedDevice attached;
+        private long heardMicros = context.getNowMicros();
 
         Connection(SimulatedConnector connector) {
             this.connector = connector;
@@ -161,9 +167,18 @@ final class SimulatedEquipment {
             closeConnection();
         }
 
+        @Override
+        public void handleHandover(AttachedDevice device) {
+            context.observer().countCaseIf(equals(connection), Coverage.EQUIPMENT_HANDED_OVER);
+            device.detachDevice();
+            closeConnection();
+        }
+
         void sendToAdapter(Consumer<AttachedDevice> delivery) {
-            uplink.sendMessage(() ->
-                    process.scheduleTask(0, () -> Optional.ofNullable(attached).ifPresent(delivery)));
+            uplink.sendMessage(() -> process.scheduleTask(0, () -> {
+                heardMicros = context.getNowMicros();
+                Optional.ofNullable(attached).ifPresent(delivery);
+            }));
         }
 
         void closeConnection() {

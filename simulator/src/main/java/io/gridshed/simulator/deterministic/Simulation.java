@@ -111,8 +111,6 @@ public final class Simulation {
         new DeviceStatusChecker(context, cluster, homes).startChecks();
         var periods = new PeriodChecker(context, cluster, homes);
         periods.startSampling();
-        var arms = new ArmChecker(context, cluster);
-        arms.startSampling();
         context.queue().runFor(context.parameters().faultMicros());
 
         context.observer().writeTrace(() -> "Faults stop");
@@ -134,7 +132,7 @@ public final class Simulation {
         SimulatedCluster.REGIONS.forEach(recorder::recordRounds);
 
         periods.checkCurtailments();
-        arms.checkEvents();
+        new ArmChecker(context, cluster).checkEvents();
         context.model().checkCurtailments();
         checkHistory();
     }

@@ -1,7 +1,7 @@
 package io.gridshed.simulator.history;
 
 import com.google.common.collect.ImmutableBiMap;
-import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.core.format.EnumNames;
 import java.io.IOException;
@@ -50,7 +50,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
     }
 
     @Override
-    Supplier<DeviceLogRow> createParser(List<CsvReader.Column> cells) {
+    Supplier<DeviceLogRow> createParser(List<Column> cells) {
         return () -> new DeviceLogRow(
                 cells.get(0).getLong(),
                 cells.get(1).getText(),
@@ -60,7 +60,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
                 HistoryTables.parseOptionalTime(cells.get(10)));
     }
 
-    private static DeviceLogKind parseKind(CsvReader.Column cell) {
+    private static DeviceLogKind parseKind(Column cell) {
         DeviceLogKind kind = KIND_NAMES.inverse().get(cell.getText());
         if (kind == null) {
             throw cell.createError("is not one of " + KIND_NAMES.values());
@@ -68,7 +68,7 @@ final class DeviceLogTable extends HistoryTable<DeviceLogRow> {
         return kind;
     }
 
-    private static @Nullable LoggedCommand parseCommand(List<CsvReader.Column> cells) {
+    private static @Nullable LoggedCommand parseCommand(List<Column> cells) {
         if (cells.get(3).isEmpty()) {
             return null;
         }

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.history;
 
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.csv.CsvWriter;
 import java.io.IOException;
@@ -38,7 +39,7 @@ public abstract class HistoryTable<T> {
         return columns;
     }
 
-    final List<CsvReader.Column> bindColumns(CsvReader reader) {
+    final List<Column> bindColumns(CsvReader reader) {
         return columns.stream().map(reader::getColumn).toList();
     }
 
@@ -46,5 +47,5 @@ public abstract class HistoryTable<T> {
     abstract void writeCells(T row, CsvWriter writer) throws IOException;
 
     /** Returns a parser of the current row, given the columns in header order. */
-    abstract Supplier<T> createParser(List<CsvReader.Column> cells);
+    abstract Supplier<T> createParser(List<Column> cells);
 }

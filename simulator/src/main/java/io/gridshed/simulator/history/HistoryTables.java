@@ -1,6 +1,6 @@
 package io.gridshed.simulator.history;
 
-import io.gridshed.client.csv.CsvReader;
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvWriter;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class HistoryTables {
         }
     }
 
-    static long parseOptionalTime(CsvReader.Column cell) {
+    static long parseOptionalTime(Column cell) {
         return cell.isEmpty() ? 0 : cell.getLong();
     }
 
@@ -60,7 +60,7 @@ public final class HistoryTables {
         }
 
         @Override
-        Supplier<DeviceRow> createParser(List<CsvReader.Column> cells) {
+        Supplier<DeviceRow> createParser(List<Column> cells) {
             return () -> new DeviceRow(
                     cells.get(0).getText(),
                     cells.get(1).getText(),
@@ -74,7 +74,7 @@ public final class HistoryTables {
                     cells.get(9).getOptionalText());
         }
 
-        private static boolean parseBoolean(CsvReader.Column cell) {
+        private static boolean parseBoolean(Column cell) {
             return switch (cell.getText().toLowerCase(Locale.ROOT)) {
                 case "true", "1" -> true;
                 case "false", "0" -> false;
@@ -102,7 +102,7 @@ public final class HistoryTables {
         }
 
         @Override
-        Supplier<AcknowledgedReadingsRow> createParser(List<CsvReader.Column> cells) {
+        Supplier<AcknowledgedReadingsRow> createParser(List<Column> cells) {
             return () -> new AcknowledgedReadingsRow(
                     cells.get(0).getLong(),
                     cells.get(1).getText(),
@@ -132,7 +132,7 @@ public final class HistoryTables {
         }
 
         @Override
-        Supplier<ReconnectRow> createParser(List<CsvReader.Column> cells) {
+        Supplier<ReconnectRow> createParser(List<Column> cells) {
             return () -> new ReconnectRow(
                     cells.get(0).getText(),
                     cells.get(1).getLong(),

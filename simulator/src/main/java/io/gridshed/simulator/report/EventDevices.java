@@ -4,6 +4,7 @@ import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.LoggedCommand;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** What each device did for one event. Threads may record different devices concurrently. */
@@ -12,6 +13,7 @@ final class EventDevices {
     private final boolean[] wasCommanded;
     private final boolean[] holdsCurtailment;
     private final short[] startCounts;
+    private final Map<Integer, Long> droppedMicrosByDevice = new ConcurrentHashMap<>();
 
     EventDevices(String eventId, int deviceCount) {
         this.eventId = eventId;
@@ -31,9 +33,23 @@ final class EventDevices {
         if (kind == DeviceLogKind.APPLIED) {
             holdsCurtailment[device] = isOwn && command.isCurtailment();
             wasCommanded[device] |= holdsCurtailment[device];
+            if (holdsCurtailment[device]) {
+                droppedMicrosByDevice.remove(device);
+            }
         } else if (kind == DeviceLogKind.CURTAILMENT_STARTED && isOwn) {
             startCounts[device]++;
         }
+    }
+
+    /** Records an opt-out in a vendor's cloud, which drops the device's command, and applies no release afterwards. */
+    void recordDroppedCommand(int device, long timeMicros) {
+        holdsCurtailment[device] = false;
+        droppedMicrosByDevice.putIfAbsent(device, timeMicros);
+    }
+
+    /** Returns when a cloud first dropped the device's command since its last curtailment, or {@link Long#MAX_VALUE}. */
+    long getDroppedMicros(int device) {
+        return droppedMicrosByDevice.getOrDefault(device, Long.MAX_VALUE);
     }
 
     /** Returns whether the last state that the device applied is a curtailment of this event. */

@@ -3,6 +3,7 @@ package io.gridshed.simulator.report;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
+import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.DeviceLogRow;
@@ -134,6 +135,9 @@ public final class ReportBuilder {
         LoggedCommand command = row.command();
         if (kind == DeviceLogKind.LINK_DOWN || kind == DeviceLogKind.LINK_UP) {
             outages.recordState(device, row.timeMicros(), kind == DeviceLogKind.LINK_UP);
+        } else if (kind == DeviceLogKind.OPTED_OUT
+                && devices.getTransport(device).equals(ConnectorConfig.VENDOR_CLOUD_KIND)) {
+            events.values().forEach(event -> event.recordDroppedCommand(device, row.timeMicros()));
         } else if (command != null) {
             events.values().forEach(event -> event.recordRow(device, kind, command));
             if (kind == DeviceLogKind.APPLIED || kind == DeviceLogKind.CONFIRMED) {

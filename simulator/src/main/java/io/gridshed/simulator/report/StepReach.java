@@ -99,6 +99,10 @@ final class StepReach {
         Map<String, Double> firstAppliedSecondsByRegion = new HashMap<>();
         for (Int2ObjectMap.Entry<Target> entry : targets.int2ObjectEntrySet()) {
             Target target = entry.getValue();
+            if (isCancel) {
+                target.appliedMicros = Math.min(target.appliedMicros, event.getDroppedMicros(entry.getIntKey()));
+                target.confirmedMicros = Math.min(target.confirmedMicros, event.getDroppedMicros(entry.getIntKey()));
+            }
             if (isCancel && target.confirmedMicros < sentMicros) {
                 continue; // An opt-out, an exemption or an earlier request had released it.
             }

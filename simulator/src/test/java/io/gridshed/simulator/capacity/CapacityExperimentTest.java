@@ -65,6 +65,27 @@ class CapacityExperimentTest {
         assertThat(figures.get("event_p99_s")).isLessThan(5);
     }
 
+    /** Each node has the devices of one of 30 in a region of 12M, on a slower link. */
+    @Test
+    void cancelsAndRecoversAfterTheLossOfAZoneWhileNoReadingsAreStored() {
+        Map<String, Double> figures = runExperiment(
+                CapacityExperiment.ZONE_LOSS_WITHOUT_READINGS,
+                Map.of(
+                        "device_count",
+                        3_420_000,
+                        "scale",
+                        400,
+                        "node_count",
+                        9,
+                        "zone_count",
+                        3,
+                        "link_packets_per_s",
+                        80_000));
+
+        assertThat(figures.get("cancel_p95_s")).isLessThan(5);
+        assertThat(figures.get("returned_datagrams_per_s")).isLessThan(1.3 * figures.get("idle_datagrams_per_s"));
+    }
+
     @Test
     void repeatsExactly() {
         Map<String, Integer> overrides = Map.of("device_count", 10_000, "node_count", 3);

@@ -15,7 +15,7 @@ class ConnectorPromisesTest {
     private static final LoggedCommand CURTAILMENT = HistoryBuilder.createCurtailment(10, 700);
 
     @ParameterizedTest
-    @CsvSource({"ocpp,29,true", "ocpp,31,false", "mqtt,21.5,true", "mqtt,23,false"})
+    @CsvSource({"ocpp,21.5,true", "ocpp,23,false", "mqtt,21.5,true", "mqtt,23,false"})
     void boundsTheLastTransmissionAfterACancel(String transport, double sentSeconds, boolean isKept) {
         HistoryBuilder history = createHistory(transport)
                 .cancelEvent(20, HistoryBuilder.ALL_REGIONS)
@@ -32,8 +32,8 @@ class ConnectorPromisesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ocpp,150,true", "ocpp,170,false", "mqtt,70,true", "mqtt,150,false"})
-    void excusesOnlyAChargerWhileOneOfTwoProcessesIsPaused(String transport, double releaseSeconds, boolean isKept) {
+    @CsvSource({"ocpp,70,true", "ocpp,150,false", "mqtt,70,true", "mqtt,150,false"})
+    void requiresAReleaseWhileOneOfTwoProcessesIsPaused(String transport, double releaseSeconds, boolean isKept) {
         HistoryBuilder history = createHistory(transport).cancelEvent(20, HistoryBuilder.ALL_REGIONS);
         addFault(history, 1, ServerFaultRecord.SERVER_READY, transport, "second");
         addFault(history, 19, ServerStep.PAUSE, transport, "first");

@@ -4,9 +4,12 @@ import static io.gridshed.simulator.check.HistoryBuilder.createCurtailment;
 
 import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.history.DeviceLogKind;
+import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.OperatorRecord.Outcome;
+import io.gridshed.simulator.history.ResultRowRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -228,6 +231,30 @@ class ResultPromisesTest {
         void detectsSharesThatSumToMoreThanOne() {
             createDividedHistory(0.4).assertKeeps(Promise.P7);
             createDividedHistory(0.5).assertViolates("counts too", Promise.P7);
+        }
+
+        @Test
+        void subtractsNoShareOfAnIntervalWithoutAReading() {
+            HistoryBuilder history = new HistoryBuilder(400).acknowledgeReadings(130, 0, 2, 30);
+            for (String eventId : List.of("E1", "E2")) {
+                history.readManifest(300, true, eventId, "north", 1, eventId, null, 0.01)
+                        .addRecord(
+                                HistoryFile.RESULT_ROWS,
+                                new ResultRowRecord(
+                                        eventId,
+                                        "north",
+                                        1,
+                                        "n1",
+                                        10.0,
+                                        30L,
+                                        2,
+                                        0,
+                                        /* isControl= */ false,
+                                        List.of(),
+                                        Map.of(2, 0.5)));
+            }
+
+            history.assertViolates("counts too", Promise.P7);
         }
 
         private static HistoryBuilder createDividedHistory(double secondShare) {

@@ -7,12 +7,15 @@ import static io.gridshed.simulator.check.HistoryBuilder.toMicros;
 import static io.gridshed.simulator.history.DeviceLogKind.TRANSMITTED;
 
 import io.gridshed.client.config.ConnectorConfig;
+import io.gridshed.simulator.fault.ServerStep;
 import io.gridshed.simulator.fleet.step.DeviceStep;
 import io.gridshed.simulator.history.DeviceLogKind;
 import io.gridshed.simulator.history.HistoryFile;
 import io.gridshed.simulator.history.OperatorRecord;
 import io.gridshed.simulator.history.ServerFaultRecord;
+import io.gridshed.simulator.history.ServerFaultRecord.Server;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The device v1 is behind a vendor, and is curtailed from 12 s. */
@@ -63,6 +66,19 @@ class VendorPromisesTest {
     }
 
     @Test
+    void allowsALateCurtailmentOnlyAfterAPause() {
+        createCancelDuringOutage("acme")
+                .addRow(210, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(211, "v1", TRANSMITTED, createRelease(12))
+                .assertViolates("a curtailment after the cancel", Promise.P4);
+        createLateCurtailment(ServerStep.PAUSE, 105, ServerStep.RESUME).assertKeeps(Promise.P4);
+        createLateCurtailment(ServerStep.PAUSE, 115, ServerStep.RESUME)
+                .assertViolates("a curtailment after the cancel", Promise.P4);
+        createLateCurtailment(ServerStep.CUT_POWER, 105, ServerStep.RESTART)
+                .assertViolates("a curtailment after the cancel", Promise.P4);
+    }
+
+    @Test
     void findsACurtailmentThatWasSentAfterTheCancel() {
         createHistory()
                 .cancelEvent(100, ALL_REGIONS)
@@ -93,6 +109,18 @@ class VendorPromisesTest {
                 .addRow(110, "v1", DeviceLogKind.CURTAILMENT_ENDED)
                 .addRow(110, "v1", DeviceLogKind.OPTED_OUT)
                 .assertLegal();
+    }
+
+    /** The connector's process fails at {@code faultSeconds}, and the vendor accepts a curtailment soon after its repair. */
+    private static HistoryBuilder createLateCurtailment(String fault, double faultSeconds, String repair) {
+        HistoryBuilder history = createHistory().cancelEvent(100, ALL_REGIONS);
+        var processes = List.of(new Server("acme-north-1", Server.formatConnectorSite("acme", "north")));
+        Map.of(fault, toMicros(faultSeconds), repair, toMicros(200))
+                .forEach((action, micros) -> history.addRecord(
+                        HistoryFile.SERVER_FAULTS,
+                        new ServerFaultRecord(micros, micros, action, processes, List.of(), null)));
+        return history.addRow(210, "v1", TRANSMITTED, createCurtailment(11, 700))
+                .addRow(211, "v1", TRANSMITTED, createRelease(12));
     }
 
     private static HistoryBuilder createCancelDuringOutage(String cloudName) {

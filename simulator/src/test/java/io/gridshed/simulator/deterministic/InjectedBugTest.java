@@ -49,12 +49,12 @@ class InjectedBugTest {
             case NO_REVISION_CHECK_ON_ROUNDS -> 63;
             case ROUNDS_IGNORE_EXEMPTIONS -> 8;
             case ACKNOWLEDGEMENT_BEFORE_COMMIT -> 45;
-            case ROUNDS_IGNORE_SCOPE -> 15;
+            case ROUNDS_IGNORE_SCOPE -> 16;
             case EVENT_ACCEPTED_WITHOUT_QUOTE -> 20;
-            case NO_READ_BARRIER -> 66;
-            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 108;
-            case ROUNDS_DEPEND_ON_CENTER -> 133;
-            case NO_RESTART_RULE -> 615;
+            case NO_READ_BARRIER -> 81;
+            case SEQUENCE_NUMBER_ONLY_IN_MEMORY -> 112;
+            case ROUNDS_DEPEND_ON_CENTER -> 164;
+            case NO_RESTART_RULE -> 686;
         };
     }
 

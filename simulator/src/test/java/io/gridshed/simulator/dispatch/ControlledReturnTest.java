@@ -2,6 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +28,15 @@ class ControlledReturnTest {
     void keepsTheTrueRampOfTwoEventsWithinTheLimitOfTheFleet(ReturnStudy.Stop stop) {
         assertThat(createStudy(0.2).runRamp(stop, 0.25, true).peakRatio()).isBetween(0.3, 1.0);
         assertThat(createStudy(0.2).runRamp(stop, 0.25, false).peakRatio()).isGreaterThan(1);
+    }
+
+    /** At this time factor, the devices that stay curtailed take four fifths of the limit by their decay. */
+    @ParameterizedTest
+    @EnumSource
+    void countsTheDecayOfTheShedAgainstTheRampLimit(ReturnStudy.Stop stop) {
+        var study = new ReturnStudy(LoopFleet.PHYSICAL.withBehavior(Map.of("time_factor", 30)), DEVICE_COUNT, 1, 1, 0);
+
+        assertThat(study.runRamp(stop, 0.47, true).peakRatio()).isBetween(0.7, 1.0);
     }
 
     private static ReturnStudy createStudy(double eventHours) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Prints one line for each closed-loop run in which a target is lowered. docs/control.md gives the command line. */
+/** Prints one line for each closed-loop run in which a target is lowered. See journal/earlier-measurements.md. */
 final class DecreaseStudy {
     private static final double WATTS_PER_DEVICE = 200;
     private static final int START_SECONDS = 60;

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Prints the closed-loop figures of docs/dispatch.md, which gives the command line. */
+/** Prints the closed-loop figures of journal/earlier-measurements.md, which has its arguments. */
 final class DispatchStudy {
     private static final Map<String, LoopFleet> FLEETS = Map.of(
             "physical",

@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Prints one line for each closed-loop run of {@link FieldHold}. docs/control.md gives the command line. */
+/** Prints one line for each closed-loop run of {@link FieldHold}. journal/earlier-measurements.md has its arguments. */
 final class FieldStudy {
     private FieldStudy() {}
 

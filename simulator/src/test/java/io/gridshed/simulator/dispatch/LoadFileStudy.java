@@ -2,6 +2,7 @@ package io.gridshed.simulator.dispatch;
 
 import static io.gridshed.core.forecast.LoadModel.P90_STANDARD_ERRORS;
 
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.core.forecast.LoadModel;
 import io.gridshed.core.forecast.proto.TimeSeries;
@@ -69,8 +70,8 @@ final class LoadFileStudy {
     private static NavigableMap<Long, Double> sumByTime(Path file, String columnName) throws IOException {
         var sums = new TreeMap<Long, Double>();
         try (CsvReader reader = CsvReader.openReader(file, List.of("interval_start", columnName))) {
-            CsvReader.Column time = reader.getColumn("interval_start");
-            CsvReader.Column value = reader.getColumn(columnName);
+            Column time = reader.getColumn("interval_start");
+            Column value = reader.getColumn(columnName);
             while (reader.nextRow()) {
                 sums.merge(time.getInstant(null).toEpochMilli(), value.getDouble(), Double::sum);
             }

@@ -24,12 +24,23 @@ class QuoteTest {
         var day = new Day(2, 38, 12, 17, 2);
 
         Outcome quoted = study.runDay(day, DEVICE_COUNT, 1, _ -> {});
-        Outcome excessive = study.runDay(day, DEVICE_COUNT, 1.6, _ -> {});
+        Outcome excessive = study.runDay(day, DEVICE_COUNT, 1.4, _ -> {});
 
         // The sampling error of so small a fleet is about 10% at the end.
         assertThat(quoted.shedRatios()).allMatch(ratio -> ratio > 0.8);
         assertThat(excessive.shedRatios().getLast()).isLessThan(0.5);
         assertThat(excessive.alarmMinutes()).isBetween(0, excessive.findShortfallMinutes() - 60);
+    }
+
+    @Test
+    void keepsAControlGroupToTheEndAtTheQuoteOfAnEventWithoutRotation() {
+        var study = new QuoteStudy(LoopFleet.PHYSICAL, 6, ClosedLoop.ONE_REGION);
+        study.runEarlierDay(new Day(1, 35, 10, 16, 0), DEVICE_COUNT);
+
+        var _ = study.runDay(new Day(2, 38, 12, 15, 0), DEVICE_COUNT, 1, loop -> {
+            RegionEvent event = loop.regions.get("north").getEvent("emergency");
+            assertThat(ClosedLoop.getMeasurement(event).getControlCount()).isGreaterThan(DEVICE_COUNT / 20);
+        });
     }
 
     @Test

@@ -74,11 +74,14 @@ final class ReturnStudy {
     /**
      * Prints each seed's run with and without limits. Arguments: {@code rebound} or a {@link Stop}; fleet ({@code physical} or a
      * {@link FieldFleet} variant); device count; first and last seed; the event's hours; for {@code rebound} the hours of the
-     * duration limit or 0, and otherwise the ramp limit per minute as a share of the target.
+     * duration limit or 0, and otherwise the ramp limit per minute as a share of the target; optionally the time factor.
      */
     public static void main(String[] arguments) {
         LoopFleet fleet =
                 arguments[1].equals("physical") ? LoopFleet.PHYSICAL : FieldFleet.createVariant(arguments[1], 1);
+        if (arguments.length > 7) {
+            fleet = fleet.withBehavior(Map.of("time_factor", Integer.parseInt(arguments[7])));
+        }
         boolean isRebound = arguments[0].equals("rebound");
         double limit = Double.parseDouble(arguments[6]);
         for (long seed = Long.parseLong(arguments[3]); seed <= Long.parseLong(arguments[4]); seed++) {

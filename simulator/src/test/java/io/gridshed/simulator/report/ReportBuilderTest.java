@@ -41,6 +41,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportBuilderTest {
     /** 20 s after a boundary of the 60 s interval grid. */
@@ -68,7 +70,7 @@ class ReportBuilderTest {
                             false,
                             device < 150 ? "cable" : "cellular",
                             "",
-                            device < 150 ? "coap" : "mqtt",
+                            device == 120 ? "vendor_cloud" : device < 150 ? "coap" : "mqtt",
                             "")));
         }
     }
@@ -130,6 +132,28 @@ class ReportBuilderTest {
         assertThat(steps.get(2).onlineCount()).isEqualTo(3);
         assertThat(steps.get(2).reachP50Seconds()).isEqualTo(4);
         assertThat(steps.get(2).notReleasedCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50,false,0,1", "130,false,0,30", "50,true,1,Infinity"})
+    void countsTheOptOutOfACloudsDeviceAsItsRelease(
+            int optOutSeconds, boolean isCurtailedAgain, int expectedCount, double expectedP99Seconds)
+            throws IOException {
+        addRequest("a", "submit_event", 10, "acknowledged", "event_revision: 1");
+        addRequest("c", "cancel_event", 100, "acknowledged", "");
+        addRound("north", 1, 10, listIds(120, 122), List.of());
+        addRow(20, "d120", APPLIED, 10, true);
+        addLinkRow(optOutSeconds, "d120", DeviceLogKind.OPTED_OUT);
+        if (isCurtailedAgain) {
+            addLinkRow(60, "d120", DeviceLogKind.OPTED_IN);
+            addRow(70, "d120", APPLIED, 20, true);
+        }
+        addRow(101, "d121", CONFIRMED, 30, false);
+
+        Report.Step cancel = buildReport().steps().getLast();
+
+        assertThat(cancel.notReleasedCount()).isEqualTo(expectedCount);
+        assertThat(cancel.reachP99Seconds()).isEqualTo(expectedP99Seconds);
     }
 
     @Test

@@ -66,10 +66,10 @@ class ScenarioFilesTest {
     void claimsEveryPromiseThatTheGuaranteesListForAScenario() throws IOException {
         var rowPattern = Pattern.compile("scenario run scenarios/(\\S+) [^|]*\\| ([^|]+) \\|");
         List<MatchResult> rows = rowPattern
-                .matcher(Files.readString(Path.of("..", "docs", "guarantees.md")))
+                .matcher(Files.readString(Path.of("../docs/reference/guarantees.md")))
                 .results()
                 .toList();
-        checkState(!rows.isEmpty(), "docs/guarantees.md lists no scenario");
+        checkState(!rows.isEmpty(), "docs/reference/guarantees.md lists no scenario");
 
         assertThat(rows).allSatisfy(row -> {
             Path file = SCENARIO_DIRECTORY.resolve(row.group(1));

@@ -17,6 +17,8 @@ public interface ChargerPlatform {
 
     void sendText(String text);
 
+    void sendPing();
+
     /** Is called before the result of a profile call is sent. {@code profile} is null for a clear. */
     default void onCommandAccepted(CommandId commandId, @Nullable StoredProfile profile) {}
 

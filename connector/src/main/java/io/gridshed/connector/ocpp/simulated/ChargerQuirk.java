@@ -1,6 +1,6 @@
 package io.gridshed.connector.ocpp.simulated;
 
-/** A behavior that has been reported of real chargers. docs/ocpp.md says how the connector handles each. */
+/** A behavior that has been reported of real chargers. docs/reference/ocpp.md says how the connector handles each. */
 public enum ChargerQuirk {
     IGNORES_WATT_LIMITS,
     REJECTS_AMPERE_LIMITS,

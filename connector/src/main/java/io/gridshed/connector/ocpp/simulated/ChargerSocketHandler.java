@@ -13,9 +13,11 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -23,13 +25,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The charger's side of a WebSocket. Any refusal or error closes the connection. */
-public final class ChargerSocketHandler extends SimpleChannelInboundHandler<TextWebSocketFrame> {
+public final class ChargerSocketHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     private static final Logger LOG = LoggerFactory.getLogger(ChargerSocketHandler.class);
     private static final int MAX_RESPONSE_LENGTH = 4096;
 
     /** Is called on an I/O thread. */
     public interface Listener {
         void onOpened();
+
+        void onPong();
 
         /** @param earliestArrivalMicros the reference time before which {@code text} was not in the socket */
         void onText(String text, long earliestArrivalMicros);
@@ -55,6 +59,7 @@ public final class ChargerSocketHandler extends SimpleChannelInboundHandler<Text
         var config = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri("wss://" + HostAndPort.fromParts(host, port) + "/ocpp/"
                         + UrlEscapers.urlPathSegmentEscaper().escape(credentials.deviceId()))
+                .dropPongFrames(false)
                 .subprotocol(version.getSubprotocol())
                 .customHeaders(new DefaultHttpHeaders()
                         .set(
@@ -76,8 +81,12 @@ public final class ChargerSocketHandler extends SimpleChannelInboundHandler<Text
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
-        listener.onText(frame.text(), drainedMicros.getAsLong());
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        if (frame instanceof TextWebSocketFrame text) {
+            listener.onText(text.text(), drainedMicros.getAsLong());
+        } else if (frame instanceof PongWebSocketFrame) {
+            listener.onPong();
+        }
     }
 
     @Override

@@ -35,6 +35,9 @@ public final class SimulatedCharger {
     private long sampleIntervalMillis = 60_000;
     private long nextSampleMillis;
     private long retryMillis;
+    private long pingIntervalMillis;
+    private long heardMillis;
+    private boolean isPingOutstanding;
     private long callCount;
     private @Nullable OutstandingCall outstanding;
     private String reportedState = "";
@@ -78,7 +81,8 @@ public final class SimulatedCharger {
                 registers.getLast().boundaryMillis() + (1 + clockOffsetMillis / intervalMillis) * intervalMillis;
     }
 
-    public void openConnection() {
+    public void openConnection(long nowMillis) {
+        receivePong(nowMillis);
         isConnected = true;
         isBootDue = !isAccepted;
     }
@@ -88,7 +92,7 @@ public final class SimulatedCharger {
         outstanding = null;
     }
 
-    /** Returns false also after a call has timed out. The platform must then close the connection. */
+    /** Returns false also after a call or a ping has timed out. The platform must then close the connection. */
     public boolean isConnected() {
         return isConnected;
     }
@@ -97,7 +101,14 @@ public final class SimulatedCharger {
         return !queuedRegisters.isEmpty();
     }
 
+    /** Any other message also shows that the connection works. */
+    public void receivePong(long nowMillis) {
+        heardMillis = nowMillis;
+        isPingOutstanding = false;
+    }
+
     public void receiveMessage(OcppMessage message, long nowMillis) {
+        receivePong(nowMillis);
         sampleBoundaries(nowMillis);
         if (message instanceof OcppMessage.Call call) {
             if (isAccepted) {
@@ -125,6 +136,12 @@ public final class SimulatedCharger {
         if (outstanding != null && nowMillis - outstanding.sentMillis() >= CALL_TIMEOUT_MILLIS) {
             closeConnection();
         }
+        if (nowMillis >= getPingDeadlineMillis() && isPingOutstanding) {
+            closeConnection();
+        } else if (nowMillis >= getPingDeadlineMillis()) {
+            isPingOutstanding = true;
+            platform.sendPing();
+        }
         if (isConnected && outstanding == null) {
             sendNextCall(nowMillis);
         }
@@ -139,9 +156,17 @@ public final class SimulatedCharger {
         if (retryMillis > nowMillis) {
             deadlineMillis = Math.min(deadlineMillis, retryMillis);
         }
+        deadlineMillis = Math.min(deadlineMillis, getPingDeadlineMillis());
         return outstanding == null
                 ? deadlineMillis
                 : Math.min(deadlineMillis, outstanding.sentMillis() + CALL_TIMEOUT_MILLIS);
+    }
+
+    /** Returns when the next ping is due, or when the outstanding one times out. */
+    private long getPingDeadlineMillis() {
+        return isConnected && pingIntervalMillis > 0
+                ? heardMillis + (isPingOutstanding ? 2 : 1) * pingIntervalMillis
+                : Long.MAX_VALUE;
     }
 
     private void sampleBoundaries(long nowMillis) {
@@ -254,6 +279,7 @@ public final class SimulatedCharger {
                 sampleIntervalMillis = valueMillis;
                 nextSampleMillis = nowMillis + valueMillis;
             }
+            case "WebSocketPingInterval" -> pingIntervalMillis = valueMillis;
             default -> {}
         }
         return payloads.createChangeResult(change);

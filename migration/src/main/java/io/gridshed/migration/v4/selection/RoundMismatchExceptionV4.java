@@ -11,6 +11,6 @@ public final class RoundMismatchExceptionV4 extends IllegalStateException {
                 + derivedChecksum + " from table_log_index="
                 + compact.getDerivation().getTableLogIndex()
                 + ". Its state differs from the proposer's: see \"A node stops at a round's checksum\" in"
-                + " docs/runbooks.md");
+                + " docs/tasks/runbooks.md");
     }
 }

@@ -98,6 +98,16 @@ public final class EventModel {
         return gaps.encloses(millis);
     }
 
+    /** Returns whether a gap begins within {@code millis} by the revision that {@code region} has at that time. */
+    boolean hasDeliveredGapStart(String region, String eventId, Range<Long> millis) {
+        var deliveries = gapsByDeliveryMillis.getOrDefault(new RegionalEvent(region, eventId), new TreeMap<>());
+        return deliveries.entrySet().stream()
+                .anyMatch(delivery -> delivery.getValue().asRanges().stream()
+                        .map(Range::lowerEndpoint)
+                        .anyMatch(startMillis -> millis.contains(startMillis)
+                                && delivery.getKey().equals(deliveries.floorKey(startMillis))));
+    }
+
     /** Returns whether the gaps of the requests that were sent before the end of {@code millis} together cover it. */
     boolean mayBeInGap(String eventId, Range<Long> millis) {
         RangeSet<Long> gaps = TreeRangeSet.create();

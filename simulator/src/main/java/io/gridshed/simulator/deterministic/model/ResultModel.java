@@ -147,7 +147,7 @@ public final class ResultModel {
                 if (offset > 0
                         && offset < intervalCount - 1
                         && !events.mayBeInGap(manifest.eventId(), interval)
-                        && isAssignedThroughout(device, key.startMillis(), key.startMillis() + intervalMillis)) {
+                        && isAssignedThroughout(manifest, device, interval)) {
                     content.commandedKeys().add(key);
                 }
                 if (isExcluded(device, offset)) {
@@ -199,7 +199,7 @@ public final class ResultModel {
                         () -> key + " counts in both " + version + " and another version, with share_sum=" + shareSum);
             });
         });
-        // A lost version stays the newest (docs/backup.md), so no later reading can enter it. checkRows covers the
+        // A lost version stays the newest (docs/tasks/backup.md), so no later reading enters it. checkRows covers the
         // earlier ones.
         settled.forEach((version, content) -> content.missingKeys()
                 .forEach(key -> report.checkCase(
@@ -240,14 +240,22 @@ public final class ResultModel {
                 .filter(upload -> upload.acknowledgedMicros() < beforeMicros);
     }
 
-    /** Returns whether the last command of {@code device} before {@code endMillis} is a curtailment, given by {@code startMillis}. */
-    private static boolean isAssignedThroughout(Participant device, long startMillis, long endMillis) {
+    /**
+     * Returns whether the last command of {@code device} before the end of {@code interval} is a curtailment, given by its start.
+     * A curtailment ends with its occurrence, also while a cell without a quorum can log no release.
+     */
+    private boolean isAssignedThroughout(RegionalManifest manifest, Participant device, Range<Long> interval) {
         boolean isAssigned = false;
         for (String command : Splitter.on(' ').omitEmptyStrings().split(device.commands())) {
             long timeMillis = Instant.parse(command.substring(command.indexOf('@') + 1, command.indexOf('#')))
                     .toEpochMilli();
-            if (timeMillis < endMillis) {
-                isAssigned = command.startsWith("curtail") && timeMillis <= startMillis;
+            if (timeMillis < interval.upperEndpoint()) {
+                isAssigned = command.startsWith("curtail")
+                        && timeMillis <= interval.lowerEndpoint()
+                        && !events.hasDeliveredGapStart(
+                                manifest.region(),
+                                manifest.eventId(),
+                                Range.openClosed(timeMillis, interval.lowerEndpoint()));
             }
         }
         return isAssigned;

@@ -34,7 +34,7 @@ public final class EventQueue {
         Thread caller = Thread.currentThread();
         if (!caller.isVirtual() && !caller.equals(owner)) {
             threadFailure = new IllegalStateException(
-                    "thread=" + caller.getName() + " runs outside the simulation; see docs/threads.md");
+                    "thread=" + caller.getName() + " runs outside the simulation; see docs/internals/development.md");
             return;
         }
         events.add(new Event(nowMicros + Math.max(0, delayMicros), scheduledCount++, task));

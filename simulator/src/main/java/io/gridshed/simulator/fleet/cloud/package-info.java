@@ -1,4 +1,4 @@
-/** A simulated vendor's cloud, with the batch API of docs/vendor-clouds.md. */
+/** A simulated vendor's cloud, with the batch API of docs/reference/vendor-clouds.md. */
 @NullMarked
 package io.gridshed.simulator.fleet.cloud;
 

@@ -98,8 +98,19 @@ public final class MqttConnector implements Closeable {
                     }
                 })
                 .connect(host, port)
-                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .addListener((ChannelFutureListener) connection -> {
+                    if (!connection.isSuccess()) {
+                        closeChannel(connection.channel());
+                    }
+                })
                 .channel();
+    }
+
+    /** Also accepts a channel that got no file descriptor, whose own {@code close} throws. */
+    public static void closeChannel(Channel channel) {
+        if (channel.isOpen()) {
+            var _ = channel.close();
+        }
     }
 
     @Override

@@ -37,9 +37,6 @@ public final class MqttSession {
     }
 
     public void closeSession() {
-        // A channel that got no file descriptor cannot be closed.
-        if (channel.isOpen()) {
-            var _ = channel.close();
-        }
+        MqttConnector.closeChannel(channel);
     }
 }

@@ -1,5 +1,6 @@
 package io.gridshed.simulator.fleet.population;
 
+import io.gridshed.client.csv.Column;
 import io.gridshed.client.csv.CsvReader;
 import io.gridshed.client.format.InvalidInputException;
 import io.gridshed.protocol.credential.DeviceCredentials;
@@ -31,9 +32,9 @@ public final class FleetCredentials {
             throws IOException {
         var credentials = new FleetCredentials(population.getDeviceCount());
         try (CsvReader reader = CsvReader.openReader(file, COLUMNS)) {
-            CsvReader.Column deviceId = reader.getColumn("device_id");
-            CsvReader.Column key = reader.getColumn("key");
-            CsvReader.Column nodes = reader.getColumn("bootstrap_nodes");
+            Column deviceId = reader.getColumn("device_id");
+            Column key = reader.getColumn("key");
+            Column nodes = reader.getColumn("bootstrap_nodes");
             while (reader.nextRow()) {
                 int device = population.findDevice(deviceId.getText());
                 if (device < 0 || !isRequired.test(device)) {

@@ -25,6 +25,7 @@ import io.gridshed.simulator.fleet.timer.EventLoop;
 import io.gridshed.simulator.history.LoggedCommand;
 import io.gridshed.simulator.random.RandomStream;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -185,6 +186,11 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
     }
 
     @Override
+    public void sendPing() {
+        requireNonNull(connection).sendPing();
+    }
+
+    @Override
     public void onCommandAccepted(CommandId commandId, @Nullable StoredProfile profile) {
         device.onStateApplied(device.getDeviceMillis(), createState(commandId, profile));
         commandToConfirm = device.recorder.getCommandToConfirm();
@@ -244,8 +250,13 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
                             .sum(),
                     () -> {
                         isOpen = true;
-                        charger.openConnection();
+                        charger.openConnection(loop.getNowMillis());
                     }));
+        }
+
+        @Override
+        public void onPong() {
+            loop.submitAction(() -> deliverToDevice(0, () -> charger.receivePong(loop.getNowMillis())));
         }
 
         @Override
@@ -273,6 +284,12 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
             });
         }
 
+        void sendPing() {
+            uplink.sendMessage(0, () -> {
+                var _ = channel.writeAndFlush(new PingWebSocketFrame());
+            });
+        }
+
         /** A connector resets its connections, so what waits for the link is never retransmitted. */
         private void handleClose() {
             if (device.isLinkUp()) {
@@ -296,7 +313,7 @@ final class OcppFirmware implements VendorFirmware, ChargerPlatform {
         if (connection != null) {
             connection.uplink.closeStream();
             connection.downlink.closeStream();
-            var _ = connection.channel.close();
+            MqttConnector.closeChannel(connection.channel);
             connection = null;
         }
     }

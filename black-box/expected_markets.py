@@ -1,0 +1,98 @@
+"""Computes a resource's performance as the manual defines it, from generated history. It shares no code with the servers."""
+
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Callable
+from fractions import Fraction
+
+from history import Json, READING_INTERVAL_S
+
+HOUR_S, DAY_S = 3600, 86400
+LOOK_BACK_DAY_COUNT = 45
+MARKET_INTERVALS_S = {"pjm": 3600, "caiso": 300, "ercot": 900}
+
+# Returns the Wh of a reading interval from its start. It is constant for each clock hour.
+Load = Callable[[int], int]
+
+
+def get_history_wh(subject_id: str, start_s: int) -> int:
+    """Returns the generated Wh of a device's or a meter's reading interval, which is constant for each clock hour. Meters also export."""
+    return zlib.crc32(f"{subject_id} {start_s // HOUR_S}".encode()) % 9 + (2 if subject_id.startswith("d") else -2)
+
+
+def get_day_type(time_s: int, market: str) -> int:
+    weekday = (time_s // DAY_S + 3) % 7
+    return 0 if weekday < 5 else weekday if market == "pjm" else 5
+
+
+def list_baseline_days(start_s: int, market: str) -> list[int]:
+    """Returns the days of the event's type, counted back from it."""
+    return [
+        day
+        for day in range(1, LOOK_BACK_DAY_COUNT + 1)
+        if get_day_type(start_s - day * DAY_S, market) == get_day_type(start_s, market)
+    ]
+
+
+def compute_baseline(market: str, get_load: Load, start_s: int, end_s: int) -> list[Fraction]:
+    def sum_load(first_s: int, last_s: int, day: int) -> int:
+        return sum(
+            get_load(hour_s - day * DAY_S) * (min(last_s, hour_s + HOUR_S) - max(first_s, hour_s)) // READING_INTERVAL_S
+            for hour_s in range(first_s // HOUR_S * HOUR_S, last_s, HOUR_S)
+        )
+
+    days, is_weekday, midnight_s = (
+        list_baseline_days(start_s, market),
+        not get_day_type(start_s, market),
+        start_s // DAY_S * DAY_S,
+    )
+    if market == "caiso":
+        days = days[: 10 if is_weekday else 4]
+    elif market == "pjm":
+        count = 5 if is_weekday else 3
+        while sum(sum_load(start_s, end_s, day) for day in days[:count]) > 0 and (
+            low_days := [
+                day
+                for day in days[:count]
+                if 4 * count * sum_load(start_s, end_s, day) < sum(sum_load(start_s, end_s, other) for other in days[:count])
+            ]
+        ):
+            days = [day for day in days if day not in low_days]
+        days = sorted(days[:count], key=lambda day: -sum_load(start_s, end_s, day))[: count - 1]
+    else:
+        days = sorted(days[:10], key=lambda day: -sum_load(midnight_s, midnight_s + DAY_S, day))[1:-1]
+    period = start_s - (3 if market == "ercot" else 4) * HOUR_S, start_s - HOUR_S
+    actual_wh, usual_wh = sum_load(*period, 0), Fraction(sum(sum_load(*period, day) for day in days), len(days))
+    profile = [
+        Fraction(sum(get_load(time - day * DAY_S) for day in days), len(days))
+        for time in range(start_s, end_s, READING_INTERVAL_S)
+    ]
+    if market == "pjm":
+        return [value + (actual_wh - usual_wh) * READING_INTERVAL_S / (period[1] - period[0]) for value in profile]
+    has_export = any(
+        get_load(time) < 0 or sum(get_load(time - day * DAY_S) for day in days) < 0
+        for time in [*range(*period, HOUR_S), period[1] - READING_INTERVAL_S]
+    )
+    ratio = Fraction(1) if usual_wh <= 0 or (market == "ercot" and has_export) else actual_wh / usual_wh
+    return [value * (min(max(ratio, Fraction(4, 5)), Fraction(6, 5)) if market == "caiso" else ratio) for value in profile]
+
+
+def compute_hours(terms: Json, intervals: dict[int, tuple[int, int]]) -> list[Json]:
+    """Applies a resource's terms to the baseline and the load, in Wh, by the start of their reading interval."""
+    loss_factor, committed_w = Fraction(str(terms["loss_factor"])), Fraction(str(terms["commitment_mw"])) * 10**6
+    reductions: dict[int, dict[int, list[int]]] = defaultdict(lambda: defaultdict(list))
+    for start_s, (baseline_wh, load_wh) in sorted(intervals.items()):
+        reductions[start_s // HOUR_S][start_s // MARKET_INTERVALS_S[terms["market"]]].append(baseline_wh - load_wh)
+    hours = []
+    for parts in (list(by_interval.values()) for by_interval in reductions.values()):
+        performance_wh = loss_factor * sum(max(0, sum(part)) if terms["market"] == "caiso" else sum(part) for part in parts)
+        limits_wh = [committed_w * len(part) * READING_INTERVAL_S / HOUR_S for part in parts]
+        delivered_wh = sum(min(max(loss_factor * sum(part), Fraction()), limit_wh) for part, limit_wh in zip(parts, limits_wh))
+        hours.append(
+            {
+                "performance_wh": int(math.copysign(math.floor(abs(performance_wh) + Fraction(1, 2)), performance_wh)),
+                "performance_factor": float(delivered_wh / sum(limits_wh)),
+            }
+        )
+    return hours

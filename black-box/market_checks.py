@@ -1,0 +1,130 @@
+"""Market settlements, recomputed from the generated history and from what devices and meters reported."""
+
+import json
+import re
+from collections import defaultdict
+from functools import cache
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import load_pem_public_key
+
+from expected_markets import HOUR_S, compute_baseline, compute_hours, get_history_wh
+from history import History, Json, READING_INTERVAL_S, parse_time
+from result_checks import get_window
+
+
+def is_signature_valid(history: History, signed: Json) -> bool:
+    for text in re.findall(r"-----BEGIN.*?END PUBLIC KEY-----", history.finals["public_keys"][0]["value"], re.DOTALL):
+        key = load_pem_public_key(text.encode())
+        assert isinstance(key, Ed25519PublicKey)
+        try:
+            key.verify(bytes.fromhex(signed["signature"]), signed["document"].encode())
+            return True
+        except InvalidSignature:
+            pass
+    return False
+
+
+def find_resources(history: History, time: float) -> dict[str, tuple[Json, list[str]]]:
+    """Returns the terms and the homes of each resource at time."""
+    terms, names = {}, {}
+    for request in sorted(history.requests["set_resource"], key=lambda request: str(request.body["resource"]["from"])):
+        if parse_time((resource := request.body["resource"])["from"]) <= time:
+            terms[resource["name"]] = resource
+            names.update(dict.fromkeys(request.body["add_home_ids"], resource["name"]))
+    return {name: (terms[name], sorted(home_id for home_id in names if names[home_id] == name)) for name in terms}
+
+
+def list_reported_values(history: History) -> dict[str, dict[float, int | None]]:
+    """Returns the Wh of each device and meter by the interval's start, or None if a correction makes it uncertain."""
+    values: dict[str, dict[float, int | None]] = defaultdict(dict)
+    for entry in history.entries["stored"]:
+        values[entry["device_id"]].update({int(start): value for start, value in entry["values"].items()})
+    for row in (row for request in history.requests["import_premises"] for row in request.rows):
+        values[row["meter_id"]][parse_time(row["interval_start"])] = int(row["energy_wh"])
+    for request in history.requests["correct"]:
+        values[request.rows[0]["device_id"]][parse_time(request.rows[0]["interval_start"])] = None
+    return values
+
+
+def check_summed_load(
+    history: History, terms: Json, subject_ids: list[str], load: Json, values: dict[str, dict[float, int | None]]
+) -> None:
+    start_s, end_s = get_window(load["parameters"])
+    times = range(start_s, end_s, READING_INTERVAL_S)
+    if not subject_ids or not times or any(values[subject_id].get(time) is None for subject_id in subject_ids for time in times):
+        return
+    details = (terms["name"], subject_ids, start_s, end_s, {name: value for name, value in load.items() if name != "parameters"})
+    history.check_case(
+        "Market: every member with readings is measured", load["measured_device_count"] == len(subject_ids), *details
+    )
+    expected_wh = [sum(values[subject_id][time] or 0 for subject_id in subject_ids) for time in times]
+    history.check_case(
+        "Market: the load is the sum of the members", load["intervals"]["load_wh"] == expected_wh, expected_wh, *details
+    )
+    floor_wh = 0 if (terms["market"], terms["source"]) == ("caiso", "premises") else -1000
+    sum_hour = cache(lambda hour: sum(max(floor_wh, get_history_wh(subject_id, hour * HOUR_S)) for subject_id in subject_ids))
+    is_positive = not load["adjustment"].startswith("multiply -")
+    history.check_case("Market: an adjustment ratio is not negative", is_positive, *details)
+    baseline = compute_baseline(terms["market"], lambda time: sum_hour(time // HOUR_S), start_s, end_s)
+    history.check_case(
+        f"Market: the {terms['market']} baseline of an interval is within 1 Wh",
+        all(abs(actual - expected) <= 1 for actual, expected in zip(load["intervals"]["baseline_wh"], baseline, strict=True)),
+        [round(float(value), 2) for value in baseline[:4]],
+        *details,
+    )
+
+
+def check_settlements(history: History) -> None:
+    summaries = {entry["event_id"]: entry["value"].get("event") for entry in history.finals["event"]}
+    values = list_reported_values(history)
+    documents = {(entry["event_id"], entry["market"]): entry["value"].get("document") for entry in history.finals["settlement"]}
+    for entry in history.finals["later_settlement"]:
+        if document := documents[entry["event_id"], entry["market"]]:
+            hours = [[item["hours"] for item in json.loads(text)["resources"]] for text in (document, entry["value"]["document"])]
+            history.check_case(
+                "Market: a device's later home changes no settlement", hours[0] == hours[1], entry["event_id"], hours
+            )
+    for entry in history.finals["settlement"]:
+        if not (summary := summaries[entry["event_id"]]):
+            continue
+        history.check_case("Market: an event has a settlement", entry["value"]["http_status"] == 200, entry)
+        if entry["value"]["http_status"] != 200:
+            continue
+        history.check_case("Market: the signature is valid", is_signature_valid(history, entry["value"]), entry["event_id"])
+        resources = find_resources(history, parse_time(summary["start"]))
+        for performance in json.loads(entry["value"]["document"])["resources"]:
+            terms, home_ids = resources[performance["resource"]["name"]]
+            has_terms = terms.items() <= performance["resource"].items() and performance["home_count"] == len(home_ids)
+            history.check_case(
+                "Market: the terms and members are those at the event's start",
+                has_terms,
+                terms,
+                home_ids,
+                performance["resource"],
+            )
+            intervals: dict[int, tuple[int, int]] = defaultdict(lambda: (0, 0))
+            for region, load in performance["regions"].items():
+                rows = [row for row in history.initial_rows.values() if row["home_id"] in home_ids and row["region"] == region]
+                subject_ids = sorted(
+                    {row["device_id"] if terms["source"] == "devices" else "m-" + row["home_id"] for row in rows}
+                )
+                start_s, end_s = get_window(load["parameters"])
+                for name in ("baseline_wh", "load_wh"):  # The series continue with the ramp-out.
+                    del load["intervals"][name][(end_s - start_s) // READING_INTERVAL_S :]
+                check_summed_load(history, terms, subject_ids, load, values)
+                for offset, (baseline_wh, load_wh) in enumerate(
+                    zip(load["intervals"]["baseline_wh"], load["intervals"]["load_wh"])
+                ):
+                    time = start_s + offset * READING_INTERVAL_S
+                    intervals[time] = intervals[time][0] + baseline_wh, intervals[time][1] + load_wh
+            for hour, expected in zip(performance["hours"], compute_hours(terms, intervals), strict=True):
+                history.check_case(
+                    "Market: an hour follows the market's rules",
+                    hour["performance_wh"] == expected["performance_wh"]
+                    and abs(hour["performance_factor"] - expected["performance_factor"]) <= 0.000501,
+                    terms,
+                    hour,
+                    expected,
+                )

@@ -1,0 +1,185 @@
+package io.gridshed.center.readings;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.gridshed.client.format.InvalidInputException;
+import io.gridshed.client.operator.Checks;
+import io.gridshed.client.readings.MeterValueSink.MeterKey;
+import io.gridshed.core.premises.Channel;
+import io.gridshed.core.premises.MeterRegistry;
+import io.gridshed.core.premises.ValueStatus;
+import io.gridshed.core.premises.proto.MeterPeriod;
+import io.gridshed.core.premises.proto.MeterReadings;
+import io.gridshed.core.premises.proto.MeterRecord;
+import io.gridshed.core.premises.proto.SeriesChunk;
+import io.gridshed.core.readings.ReadingGrid;
+import io.gridshed.protocol.message.ReadingChunk;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks held series against the registry, and encodes them as the readings of meters. One thread uses an instance at a time. */
+final class MeterEncoder {
+    /** A chunk ends between readings, at this many values. Each takes at most 19 bytes. */
+    private static final int MAX_CHUNK_VALUE_COUNT = 64;
+
+    final List<RoutedMeter> routedMeters = new ArrayList<>();
+    final PremisesFileTotals totals = new PremisesFileTotals();
+
+    private final String fileName;
+    private final ReadingGrid grid;
+    private final MeterRegistry registry;
+    private final HomeRegions homeRegions;
+    private final ReadingChunk.Builder chunk;
+
+    /** @param regions those that store the readings */
+    record RoutedMeter(MeterReadings readings, List<String> regions) {}
+
+    MeterEncoder(String fileName, ReadingGrid grid, MeterRegistry registry, HomeRegions homeRegions) {
+        this.fileName = fileName;
+        this.grid = grid;
+        this.registry = registry;
+        this.homeRegions = homeRegions;
+        chunk = new ReadingChunk.Builder(grid.getIntervalSeconds());
+    }
+
+    void encodeKey(MeterKey key, List<HeldSeries> heldSeries) {
+        var encoder = new KeyEncoder(key);
+        heldSeries.forEach(encoder::encodeSeries);
+        for (MeterReadings.Builder meter : encoder.meters.values()) {
+            routedMeters.add(new RoutedMeter(
+                    meter.build(),
+                    meter.getHomes().getPeriodsList().stream()
+                            .flatMap(period -> encoder.getOwners(period).regions().stream())
+                            .distinct()
+                            .toList()));
+        }
+    }
+
+    /** Encodes the readings of one key. Each belongs to the only meter that the key has at its start. */
+    private final class KeyEncoder implements HeldSeries.ReadingConsumer {
+        final Map<String, MeterReadings.Builder> meters = new LinkedHashMap<>();
+        private final MeterKey key;
+        private final Map<String, MeterRecord> records = new HashMap<>();
+
+        private final List<MeterPeriod> periods;
+        private final SeriesChunk.Builder header = SeriesChunk.newBuilder();
+        private String chunkMeterId = "";
+        private HomeRegions.@Nullable Owners lastOwners;
+        private String lastHomeId = "";
+        private boolean hasProblem;
+
+        KeyEncoder(MeterKey key) {
+            this.key = key;
+            // An apostrophe keeps a spreadsheet from rounding a long number.
+            String id = Checks.normalizeName(key.id());
+            List<MeterPeriod> exact = listPeriods(id);
+            periods = exact.isEmpty() && id.startsWith("'") ? listPeriods(id.substring(1)) : exact;
+        }
+
+        void encodeSeries(HeldSeries series) {
+            header.setSeriesCode(series.seriesCode);
+            series.forEachReading(grid.getIntervalSeconds(), this);
+            finishChunk();
+        }
+
+        @Override
+        public void acceptReading(
+                long lineNumber, long startSeconds, int seconds, int wattHours, int quality, long revision) {
+            totals.countByQuality[quality]++;
+            totals.wattHoursByChannel[header.getSeriesCode() % Channel.COUNT] += wattHours;
+            MeterPeriod period = findPeriod(startSeconds * 1000);
+            if (period == null) {
+                if (quality != ValueStatus.MISSING) {
+                    reportUnowned(lineNumber, startSeconds);
+                }
+                return;
+            }
+            String meterId = period.getMeterId();
+            int intervalCount = seconds / grid.getIntervalSeconds();
+            if (!meterId.equals(chunkMeterId) || chunk.getReadingCount() + intervalCount > MAX_CHUNK_VALUE_COUNT) {
+                finishChunk();
+                chunkMeterId = meterId;
+            }
+            long firstInterval = startSeconds / grid.getIntervalSeconds();
+            int status = ValueStatus.createStatus(quality, firstInterval, intervalCount);
+            if (getOwners(period).isShared(startSeconds * 1000, (startSeconds + seconds) * 1000)) {
+                status = ValueStatus.markShared(status);
+            }
+            int remainder = wattHours;
+            for (int offset = 0; offset < intervalCount; offset++) {
+                int part = remainder / (intervalCount - offset);
+                remainder -= part;
+                while (!chunk.tryAdd(grid.getStartMillis(firstInterval + offset), part, 0, revision, status)) {
+                    finishChunk();
+                }
+                if (chunk.getReadingCount() == 1) {
+                    header.setLineNumber(lineNumber);
+                }
+            }
+        }
+
+        private List<MeterPeriod> listPeriods(String id) {
+            return switch (key.column()) {
+                case "home_id" -> registry.listHomePeriods(id);
+                case "account_id" -> registry.listAccountPeriods(id);
+                default -> getRecord(id).getPeriodsList();
+            };
+        }
+
+        private MeterRecord getRecord(String meterId) {
+            return records.computeIfAbsent(meterId, registry::getMeter);
+        }
+
+        HomeRegions.Owners getOwners(MeterPeriod period) {
+            if (lastOwners == null || !lastHomeId.equals(period.getHomeId())) {
+                lastHomeId = period.getHomeId();
+                lastOwners = homeRegions.findOwners(lastHomeId);
+            }
+            return lastOwners;
+        }
+
+        private @Nullable MeterPeriod findPeriod(long timeMillis) {
+            MeterPeriod found = null;
+            for (int index = 0; index < periods.size(); index++) {
+                if (MeterRegistry.containsTime(periods.get(index), timeMillis)) {
+                    if (found != null) {
+                        return null;
+                    }
+                    found = periods.get(index);
+                }
+            }
+            return found;
+        }
+
+        private void reportUnowned(long lineNumber, long startSeconds) {
+            totals.unownedCount++;
+            if (!hasProblem) {
+                hasProblem = true;
+                totals.addProblem(() -> "%s, from line %d: %s='%s' has %s at %s"
+                        .formatted(
+                                fileName,
+                                lineNumber,
+                                key.column(),
+                                InvalidInputException.truncateValue(key.id()),
+                                periods.stream()
+                                                .anyMatch(period ->
+                                                        MeterRegistry.containsTime(period, startSeconds * 1000))
+                                        ? "several meters"
+                                        : "no period from 'meter import'",
+                                Instant.ofEpochSecond(startSeconds)));
+            }
+        }
+
+        private void finishChunk() {
+            if (chunk.getReadingCount() > 0) {
+                meters.computeIfAbsent(chunkMeterId, id -> PremisesBatches.createMeter(id, getRecord(id)))
+                        .addChunks(header.setChunk(
+                                UnsafeByteOperations.unsafeWrap(chunk.build().getEncoded())));
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.gridshed.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.gridshed.cli.operator.InProcessCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpCommandTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void startsRestoredRegionWhoseConnectorAwaitsTheRebuild() throws IOException {
+        try {
+            runCommand("cluster up --regions north --center-nodes 1 --nodes-per-region 1 --base-port 0");
+            runCommand("connector add relay --kind mqtt --process-count 1");
+            runCommand("cluster down --site north");
+            MoreFiles.deleteRecursively(directory.resolve("nodes/north-1"), RecursiveDeleteOption.ALLOW_INSECURE);
+            runCommand("archive restore --site north");
+
+            assertThat(runCommand("cluster up")).contains("relay-north-1 waits for 'gridshed region rebuild north'");
+
+            runCommand("region rebuild north --old-nodes-retired --exemptions-reconciled");
+            assertThat(runCommand("cluster up")).contains("relay-north-1 is ready");
+        } finally {
+            runCommand("cluster down");
+        }
+    }
+
+    /** Returns the standard error output. */
+    private String runCommand(String command) {
+        var output = InProcessCluster.runOffline(command + " --data-dir", directory);
+        assertThat(output.exitStatus()).as(command + ": " + output.err()).isZero();
+        return output.err();
+    }
+}

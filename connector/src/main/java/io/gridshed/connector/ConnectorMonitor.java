@@ -1,0 +1,48 @@
+package io.gridshed.connector;
+
+import com.google.common.net.HostAndPort;
+import io.gridshed.client.config.ConnectorProcessConfig;
+import io.gridshed.client.http.HttpClients;
+import java.io.IOException;
+import java.net.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import okhttp3.Dns;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+
+/** Asks the connector processes of a cluster whether they are ready. */
+public final class ConnectorMonitor {
+    private final OkHttpClient client;
+
+    public ConnectorMonitor(Path authorityFile) {
+        client = HttpClients.createBuilder(authorityFile, Dns.SYSTEM)
+                .proxy(Proxy.NO_PROXY)
+                .callTimeout(Duration.ofSeconds(2))
+                .build();
+    }
+
+    /** Asks all {@code processes} concurrently. */
+    CompletableFuture<Boolean> isAnyReady(List<ConnectorProcessConfig> processes) {
+        return processes.stream()
+                .map(process -> CompletableFuture.supplyAsync(() -> isReady(process), Thread::startVirtualThread))
+                .reduce(
+                        CompletableFuture.completedFuture(false),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
+    }
+
+    public boolean isReady(ConnectorProcessConfig process) {
+        var request = new Request.Builder()
+                .url("https://" + HostAndPort.fromParts(process.publicHost(), process.getStatusPort())
+                        + "/health/ready")
+                .header("Connection", "close")
+                .build();
+        try (var response = client.newCall(request).execute()) {
+            return response.isSuccessful();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.gridshed.connector.link;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distinguishes a process that is cut off from its cell from a cell that is down. In the second case no process would accept the
+ * equipment's login, and only its present connection can clear a limit at the expiry. Only the link's thread calls this.
+ */
+final class CutOffDetector {
+    private static final int PROBE_INTERVAL_MILLIS = 3000;
+
+    /** After a cell's outage, another process may be ready a moment before this one. */
+    private static final int REQUIRED_PROBE_COUNT = 2;
+
+    private final ProcessProbe probe;
+    private @Nullable CompletableFuture<Boolean> result;
+    private int successfulProbeCount;
+    private long nextProbeMillis = Long.MIN_VALUE;
+
+    CutOffDetector(ProcessProbe probe) {
+        this.probe = probe;
+    }
+
+    /** Returns true after each probe that shows the process to be cut off. */
+    boolean detectCutOff(boolean hasServingNode, long nowMillis) {
+        if (hasServingNode) {
+            successfulProbeCount = 0;
+            result = null;
+        } else if (result == null && nowMillis >= nextProbeMillis) {
+            result = probe.isOtherProcessReady();
+        } else if (result != null && result.isDone()) {
+            successfulProbeCount = result.join() ? successfulProbeCount + 1 : 0;
+            result = null;
+            nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+            return successfulProbeCount >= REQUIRED_PROBE_COUNT;
+        }
+        return false;
+    }
+}

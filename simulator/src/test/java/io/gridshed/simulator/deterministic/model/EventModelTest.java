@@ -1,0 +1,39 @@
+package io.gridshed.simulator.deterministic.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Range;
+import io.gridshed.core.region.proto.EventSpec;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EventModelTest {
+    @ParameterizedTest
+    @CsvSource({
+        "north, 70, 900, 71, 120, true",
+        "south, 70, 900, 71, 120, false",
+        "north, 119, 900, 71, 120, false",
+        "north, 70, 117, 71, 120, false",
+        "north, 70, 900, 118, 180, false",
+        "north, 70, 900, 71, 117, false"
+    })
+    void findsOnlyAGapThatBeginsWhileTheRegionHasItsRevision(
+            String deliveredRegion,
+            long deliveredSeconds,
+            long withdrawnSeconds,
+            long commandSeconds,
+            long intervalStartSeconds,
+            boolean isGapStartExpected) {
+        var events = new EventModel();
+        EventSpec.Builder spec = EventSpec.newBuilder().setEventId("E1");
+        spec.addStepsBuilder().setStartMillis(118_000);
+        spec.addStepsBuilder().setStartMillis(166_000).setWatts(1_000_000);
+        events.addDelivery(deliveredRegion, deliveredSeconds * 1000, spec.build());
+        events.addDelivery(
+                deliveredRegion, withdrawnSeconds * 1000, spec.clearSteps().build());
+
+        assertThat(events.hasDeliveredGapStart(
+                        "north", "E1", Range.openClosed(commandSeconds * 1000, intervalStartSeconds * 1000)))
+                .isEqualTo(isGapStartExpected);
+    }
+}
