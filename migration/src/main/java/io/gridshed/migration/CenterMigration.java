@@ -3,7 +3,6 @@ package io.gridshed.migration;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
-import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.v4.center.CenterStateV4;
@@ -53,7 +52,7 @@ public final class CenterMigration implements ReleasedStateMachine {
         List<SnapshotRecord> records =
                 SnapshotConverter.convertParts(state, state.captureSnapshot(), SnapshotRecord.parser(), listSteps());
         SnapshotRecord.Builder header = records.getFirst().toBuilder();
-        header.getHeaderBuilder().setFormatVersion(CenterState.FORMAT.currentVersion());
+        header.getHeaderBuilder().setFormatVersion(MigratingStateMachine.CONVERTED_VERSION);
         records.set(0, header.build());
         return records;
     }

@@ -2,13 +2,19 @@ package io.gridshed.migration;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.migration.proto.Checkpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Writes and reads the one field that the entries of every log and version have. */
-final class Checkpoints {
+public final class Checkpoints {
     private Checkpoints() {}
+
+    /** Returns the checkpoint of the center's log and of a control log, which have one version. */
+    public static byte[] createCurrentEntry() {
+        return createEntry(RegionStateMachine.FORMAT.currentVersion());
+    }
 
     static byte[] createEntry(int formatVersion) {
         return Checkpoint.newBuilder().setFormatVersion(formatVersion).build().toByteArray();

@@ -3,7 +3,6 @@ package io.gridshed.migration;
 import static io.gridshed.core.format.StoredMessages.parseMessage;
 
 import io.gridshed.core.readings.ReadingGrid;
-import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.migration.v4.proto.ControlLogV4;
 import io.gridshed.migration.v4.proto.RegionSnapshotV4;
@@ -57,7 +56,7 @@ public final class ControlMigration implements ReleasedStateMachine {
         List<SnapshotPart> parts = SnapshotConverter.convertParts(
                 released, released.captureSnapshot(), SnapshotPart.parser(), listSteps());
         SnapshotPart.Builder header = parts.getFirst().toBuilder();
-        header.getHeaderBuilder().setFormatVersion(RegionStateMachine.FORMAT.currentVersion());
+        header.getHeaderBuilder().setFormatVersion(MigratingStateMachine.CONVERTED_VERSION);
         parts.set(0, header.build());
         return parts;
     }

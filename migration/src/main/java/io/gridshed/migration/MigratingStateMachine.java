@@ -1,5 +1,6 @@
 package io.gridshed.migration;
 
+import io.gridshed.core.region.RegionStateMachine;
 import io.gridshed.migration.proto.SnapshotStart;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.MessageFiles;
@@ -15,27 +16,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a log's entries to the state machine of earlier releases up to the checkpoint, which is the first entry of a
- * later version, and to the live one from there on. Thread-safe.
+ * Gives a log's entries of versions 1 to 4 to their frozen state machine, and later ones to the live one. The migration is pending up to
+ * the checkpoint, which is the first entry of the current version. Thread-safe.
  */
 final class MigratingStateMachine implements StateMachine {
+    /** The version to which the frozen state is converted. The live state machine replays it, and converts it at the checkpoint. */
+    static final int CONVERTED_VERSION = 5;
+
     private static final Logger LOG = LoggerFactory.getLogger(MigratingStateMachine.class);
-    private static final int LAST_RELEASED_VERSION = 4;
+    private static final int LAST_FROZEN_VERSION = CONVERTED_VERSION - 1;
+    private static final int CURRENT_VERSION = RegionStateMachine.FORMAT.currentVersion();
     private static final byte[] NO_RESULT = {};
-    private static final byte[] CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION + 1);
+    private static final byte[] VERSION_5_CHECKPOINT = Checkpoints.createEntry(CONVERTED_VERSION);
 
     private final StateMachine live;
     private final Supplier<ReleasedStateMachine> createReleased;
     private final String snapshotFileName;
     private final Path temporaryDirectory;
 
-    /** Null before the first entry or snapshot of an earlier release, and after the checkpoint. */
+    /** Null unless the state has one of the frozen versions. */
     private @Nullable ReleasedStateMachine released;
 
     /** Whether {@link #live} holds the conversion of the present state of {@link #released}. */
     private boolean isConverted;
 
-    private volatile boolean isMigrationPending = true;
+    /** That of the last entry or snapshot, and at least {@link #LAST_FROZEN_VERSION}. */
+    private volatile int version = LAST_FROZEN_VERSION;
+
     private boolean isSnapshotRequired;
 
     MigratingStateMachine(
@@ -51,47 +58,54 @@ final class MigratingStateMachine implements StateMachine {
 
     @Override
     public synchronized byte[] applyEntry(long index, byte[] entry) {
-        if (Checkpoints.readFormatVersion(entry) <= LAST_RELEASED_VERSION) {
-            return isMigrationPending ? replayEntry(index, entry) : skipEntry(index);
+        int entryVersion = Math.max(LAST_FROZEN_VERSION, Checkpoints.readFormatVersion(entry));
+        if (entryVersion < version) {
+            return skipEntry(index);
         }
-        if (isMigrationPending) {
-            if (released != null) {
-                convertState();
-                isSnapshotRequired = true;
-                LOG.info("Migrated the state of an earlier release at index={}", index);
-            }
-            endMigration();
+        if (entryVersion == LAST_FROZEN_VERSION) {
+            return replayEntry(index, entry);
         }
-        return Arrays.equals(entry, CHECKPOINT) ? NO_RESULT : live.applyEntry(index, entry);
+        boolean isMigration = entryVersion > version && (released != null || version == CONVERTED_VERSION);
+        convertState();
+        released = null;
+        // The archive's hash chain has no checkpoint of version 5.
+        byte[] result = Arrays.equals(entry, VERSION_5_CHECKPOINT) ? NO_RESULT : live.applyEntry(index, entry);
+        version = entryVersion;
+        if (isMigration) {
+            isSnapshotRequired = true;
+            LOG.info("Migrated the state of an earlier release to format_version={} at index={}", version, index);
+        }
+        return result;
     }
 
     @Override
     public synchronized Snapshot captureSnapshot() {
         isSnapshotRequired = false;
-        return (isMigrationPending ? getReleased() : live).captureSnapshot();
+        return (version == LAST_FROZEN_VERSION ? getReleased() : live).captureSnapshot();
     }
 
     @Override
     public synchronized void restoreSnapshot(Path directory) throws IOException {
-        if (isReleasedSnapshot(directory.resolve(snapshotFileName))) {
-            isMigrationPending = true;
+        int snapshotVersion = Math.max(LAST_FROZEN_VERSION, readSnapshotVersion(directory.resolve(snapshotFileName)));
+        if (snapshotVersion == LAST_FROZEN_VERSION) {
             isConverted = false;
             getReleased().restoreSnapshot(directory);
         } else {
             live.restoreSnapshot(directory);
-            endMigration();
+            released = null;
         }
+        version = snapshotVersion;
     }
 
     @Override
     public boolean isMigrationPending() {
-        return isMigrationPending;
+        return version < CURRENT_VERSION;
     }
 
     @Override
     public byte[] prepareCheckpoint() {
         convertState();
-        return CHECKPOINT.clone();
+        return Checkpoints.createCurrentEntry();
     }
 
     @Override
@@ -143,11 +157,6 @@ final class MigratingStateMachine implements StateMachine {
         return NO_RESULT;
     }
 
-    private void endMigration() {
-        released = null;
-        isMigrationPending = false;
-    }
-
     private ReleasedStateMachine getReleased() {
         if (released == null) {
             released = createReleased.get();
@@ -155,10 +164,10 @@ final class MigratingStateMachine implements StateMachine {
         return released;
     }
 
-    private static boolean isReleasedSnapshot(Path file) throws IOException {
+    private static int readSnapshotVersion(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
             SnapshotStart start = SnapshotStart.parseDelimitedFrom(input);
-            return start != null && start.getHeader().getFormatVersion() <= LAST_RELEASED_VERSION;
+            return start == null ? CURRENT_VERSION : start.getHeader().getFormatVersion();
         }
     }
 }

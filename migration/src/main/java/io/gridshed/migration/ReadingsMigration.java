@@ -13,8 +13,9 @@ import java.util.concurrent.ExecutionException;
  * preceded it, so a start from one may commit another.
  */
 public final class ReadingsMigration implements StateMachine {
-    private static final int LAST_RELEASED_VERSION = 3;
+    private static final int LAST_RELEASED_VERSION = 4;
     private static final byte[] CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION + 1);
+    private static final byte[] RELEASED_CHECKPOINT = Checkpoints.createEntry(LAST_RELEASED_VERSION);
 
     private final StateMachine live;
     private final CompletableFuture<?> controlReady;
@@ -31,7 +32,9 @@ public final class ReadingsMigration implements StateMachine {
         if (isMigrationPending() && Checkpoints.readFormatVersion(entry) > LAST_RELEASED_VERSION) {
             checkpointApplied.complete(null);
         }
-        return Arrays.equals(entry, CHECKPOINT) ? new byte[0] : live.applyEntry(index, entry);
+        return Arrays.equals(entry, CHECKPOINT) || Arrays.equals(entry, RELEASED_CHECKPOINT)
+                ? new byte[0]
+                : live.applyEntry(index, entry);
     }
 
     @Override

@@ -49,6 +49,25 @@ class MigratingStateMachineTest {
     }
 
     @Test
+    void replaysVersion5UpToTheCheckpointAndWritesItsSnapshotsMeanwhile() throws IOException {
+        replica.migrating.applyEntry(2, Checkpoints.createEntry(5));
+        replica.applyAction(3, 4, "skipped-4");
+        replica.applyAction(4, 5, "version-5");
+        Replica follower = replica.installSnapshotOn(new Replica());
+        assertThat(follower.migrating.isMigrationPending()).isTrue();
+
+        follower.applyAction(5, 5, "later");
+        follower.migrating.applyEntry(6, follower.migrating.prepareCheckpoint());
+        follower.applyAction(7, 5, "skipped-5");
+        follower.applyAction(8, NEW_VERSION, "new");
+
+        assertThat(follower.listRequestIds()).containsExactly("old", "version-5", "later", "new");
+        assertThat(follower.migrating.isSnapshotRequired()).isTrue();
+        assertThat(follower.installSnapshotOn(new Replica()).migrating.isMigrationPending())
+                .isFalse();
+    }
+
+    @Test
     void writesSnapshotsOfTheOldVersionUntilTheCheckpoint() throws IOException {
         byte[] checkpoint = replica.migrating.prepareCheckpoint();
         Replica follower = replica.installSnapshotOn(new Replica());

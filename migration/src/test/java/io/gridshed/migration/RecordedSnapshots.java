@@ -1,8 +1,5 @@
 package io.gridshed.migration;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.io.MoreFiles;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -10,7 +7,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The snapshots in the archives of {@code write-histories.sh}. */
+/** The snapshots of the frozen versions in the archives of {@code write-histories.sh}. */
 final class RecordedSnapshots {
     @FunctionalInterface
     interface Check {
@@ -20,11 +17,8 @@ final class RecordedSnapshots {
     private RecordedSnapshots() {}
 
     static void forEachSnapshot(String fileName, Check check) throws IOException {
-        List<Path> archives = MoreFiles.listFiles(Path.of("../cli/src/test/fixtures")).stream()
-                .filter(file -> file.toString().endsWith("-histories.zip"))
-                .toList();
-        assertThat(archives).isNotEmpty();
-        for (Path archive : archives) {
+        for (String release : List.of("36f9b54", "39bdb798", "f594c82f", "f5ea7f3c")) {
+            Path archive = Path.of("../cli/src/test/fixtures", release + "-histories.zip");
             try (FileSystem files = FileSystems.newFileSystem(archive)) {
                 for (Path file : DurableFiles.listTree(files.getPath("/"))) {
                     try {

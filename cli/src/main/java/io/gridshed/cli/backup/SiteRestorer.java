@@ -35,6 +35,7 @@ import io.gridshed.server.archive.ArchiveLocations;
 import io.gridshed.server.archive.ClusterArchive;
 import io.gridshed.server.log.SnapshotArchives;
 import io.gridshed.server.node.LogKind;
+import io.gridshed.server.node.LogMigrations;
 import io.gridshed.server.node.SystemTimeSource;
 import io.gridshed.server.store.RecordStorage;
 import io.gridshed.server.task.TimedWaiter;
@@ -217,7 +218,9 @@ final class SiteRestorer {
     }
 
     private long loadLog(String site, LogKind log, StateMachine stateMachine) throws IOException {
-        return source.loadLog(site, log, getArchive(site, log), stateMachine, createDirectory());
+        long lastIndex = source.loadLog(site, log, getArchive(site, log), stateMachine, createDirectory());
+        LogMigrations.applyCheckpoint(log, stateMachine, lastIndex);
+        return lastIndex;
     }
 
     private void stageLog(String site, LogKind log, long lastIndex, StateMachine stateMachine) throws IOException {

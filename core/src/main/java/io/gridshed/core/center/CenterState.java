@@ -21,6 +21,7 @@ import io.gridshed.core.center.proto.SnapshotHeader;
 import io.gridshed.core.center.proto.SnapshotRecord;
 import io.gridshed.core.center.proto.TokenRecord;
 import io.gridshed.core.format.Bitmaps;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.format.StoredFormat;
 import io.gridshed.core.premises.MeterRegistry;
 import io.gridshed.core.region.FeederLimitStore;
@@ -41,11 +42,14 @@ import org.roaringbitmap.RoaringBitmap;
  * {@link DeviceDirectory}.
  */
 public final class CenterState {
-    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, 5);
+    public static final StoredFormat FORMAT = new StoredFormat("center entry or snapshot", 5, 6);
     public static final String CENTER_SITE = "center";
 
     private static final byte[] NO_RESULT = {};
+    private static final CenterEntry CHECKPOINT =
+            CenterEntry.newBuilder().setFormatVersion(FORMAT.currentVersion()).build();
 
+    private final StateVersion version = new StateVersion(FORMAT);
     private final ResultVersionChains resultVersions;
     private final DecisionTable decisions;
     private final AuditLog auditLog;
@@ -95,7 +99,7 @@ public final class CenterState {
         decisions = new DecisionTable(store);
         approvals = new ApprovalTable(events, decisions);
         meters = new MeterRegistry(store);
-        homeHistory = new HomeHistory(directory, store);
+        homeHistory = new HomeHistory(directory, store, version);
         auditLog = new AuditLog(store);
         ledger = new PaymentLedger(store);
         resources = new ResourceTable(store);
@@ -200,7 +204,10 @@ public final class CenterState {
     }
 
     private byte[] applyContent(CenterEntry entry) {
-        FORMAT.checkVersion(entry.getFormatVersion());
+        version.advanceVersion(entry.getFormatVersion(), this::convertVersion5);
+        if (entry.equals(CHECKPOINT)) {
+            return NO_RESULT;
+        }
         entry.getRegionsList().forEach(this::addRegion);
         long nowMillis = entry.getTimeMillis();
         if (!entry.getIsTimeUnchecked()) {
@@ -254,11 +261,14 @@ public final class CenterState {
         return NO_RESULT;
     }
 
+    /** Derives what a state of version 5 lacks. It may use only that state, so that a backup converts as a log does. */
+    private void convertVersion5() {}
+
     /** Returns the whole state. The stream is lazy, unaffected by later entries, and may be read on another thread. */
     public Stream<SnapshotRecord> captureSnapshot() {
 
         SnapshotHeader header = SnapshotHeader.newBuilder()
-                .setFormatVersion(FORMAT.currentVersion())
+                .setFormatVersion(version.getVersion())
                 .setLastEpoch(cells.getLastEpoch())
                 .setLastOutboxSequence(outbox.getLastSequence())
                 .setCheckedTimeMillis(checkedTimeMillis)
@@ -293,7 +303,7 @@ public final class CenterState {
     public void restoreRecord(SnapshotRecord record) {
         switch (record.getContentCase()) {
             case HEADER -> {
-                FORMAT.checkVersion(record.getHeader().getFormatVersion());
+                version.restoreVersion(record.getHeader().getFormatVersion());
                 cells.restoreLastEpoch(record.getHeader().getLastEpoch());
                 outbox.restoreLastSequence(record.getHeader().getLastOutboxSequence());
                 checkedTimeMillis = record.getHeader().getCheckedTimeMillis();

@@ -3,6 +3,7 @@ package io.gridshed.core.center;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.premises.proto.HomeChange;
 import io.gridshed.core.store.RecordKey;
 import io.gridshed.core.store.RecordStore;
@@ -19,9 +20,11 @@ import java.util.TreeMap;
  */
 public final class HomeHistory {
     private final DeviceDirectory directory;
+    private final StateVersion version;
     private final RecordTable<HomeChange> changes;
 
-    HomeHistory(DeviceDirectory directory, RecordStore store) {
+    HomeHistory(DeviceDirectory directory, RecordStore store, StateVersion version) {
+        this.version = version;
         this.directory = directory;
         changes = new RecordTable<>(store, TableId.HOME_CHANGES, HomeChange.parser());
     }
@@ -58,7 +61,7 @@ public final class HomeHistory {
     /** Call it before the directory has the new home. */
     void recordHome(int index, String homeId, long nowMillis) {
         String formerHomeId = directory.getHomeId(index);
-        if (!formerHomeId.equals(homeId)) {
+        if (!formerHomeId.equals(homeId) && !version.isVersion5()) {
             HomeChange.Builder change =
                     HomeChange.newBuilder().setDeviceIndex(index).setTimeMillis(nowMillis);
             addChange(formerHomeId, change.build());

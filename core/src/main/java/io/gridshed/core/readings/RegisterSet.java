@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -153,6 +154,17 @@ public final class RegisterSet {
             periods.addAll(additions.completePeriods);
         }
         return new RegisterSet(union, periods);
+    }
+
+    /** Merges as readings entries of version 4 do: a boundary keeps its first register, and a complete period only those at its ends. */
+    public RegisterSet mergeAsVersion4(RegisterSet additions) {
+        RangeSet<Long> periods = TreeRangeSet.create(completePeriods);
+        periods.addAll(additions.completePeriods);
+        var byBoundary = new TreeMap<Long, MeterRegister>();
+        Iterables.concat(registers, additions.registers)
+                .forEach(register -> byBoundary.putIfAbsent(register.boundaryMillis(), register));
+        byBoundary.keySet().removeIf(millis -> periods.contains(millis - 1) && periods.contains(millis));
+        return new RegisterSet(List.copyOf(byBoundary.values()), periods);
     }
 
     /** Returns the registers in ascending order of their boundaries. */

@@ -36,10 +36,12 @@ final class ConfirmationApplier {
                                 context.logIndex(),
                                 context.timeMillis(),
                                 editor -> editor.confirmStates(
-                                        RoaringBitmap.andNot(
-                                                confirmed,
-                                                data.periods.findDevicesInOtherRamps(
-                                                        tracked.event().getEventId(), observedLogIndex)),
+                                        data.version.isVersion5()
+                                                ? confirmed
+                                                : RoaringBitmap.andNot(
+                                                        confirmed,
+                                                        data.periods.findDevicesInOtherRamps(
+                                                                tracked.event().getEventId(), observedLogIndex)),
                                         observedLogIndex)));
             }
         }

@@ -120,7 +120,7 @@ final class EventLifecycle {
                 : limitRamp(
                         tracked.event(),
                         new RampBudget(listStagedEvents(), tracked.event().getSpec())
-                                .scheduleCancel(tracked.event(), request, context.timeMillis()));
+                                .scheduleCancel(tracked.event(), request, context.timeMillis(), data.version));
         if (tracked == null) {
             var tombstone = new EventRevision(
                     context.logIndex(),

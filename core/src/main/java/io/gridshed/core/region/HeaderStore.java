@@ -14,17 +14,14 @@ import io.gridshed.core.results.LostResults;
  * <p>A cell has one identifier, under which its epochs and the center's sequence only rise. Only {@link #resetTime} lowers the logged time.
  */
 final class HeaderStore {
-    private volatile RegionHeader header = RegionHeader.newBuilder()
-            .setFormatVersion(RegionStateMachine.FORMAT.currentVersion())
-            .build();
+    private volatile RegionHeader header = RegionHeader.getDefaultInstance();
 
     RegionHeader getHeader() {
         return header;
     }
 
     void restoreHeader(RegionHeader stored) {
-        RegionStateMachine.FORMAT.checkVersion(stored.getFormatVersion());
-        header = stored;
+        header = stored.toBuilder().clearFormatVersion().build();
     }
 
     void setAppliedIndex(long logIndex) {

@@ -4,6 +4,7 @@ import static io.gridshed.core.region.Ramp.MINUTE_MILLIS;
 import static io.gridshed.core.region.Ramp.SPAN_MILLIS;
 import static io.gridshed.core.region.Ramp.STEP_MILLIS;
 
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.plan.proto.ReturnForecast;
 import io.gridshed.core.region.proto.EventSpec;
 import java.time.Duration;
@@ -106,7 +107,7 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
     }
 
     /** Returns {@code cancel} of {@code event} with its load and, if it is limited, with the first ramp that the budget permits. */
-    EventSpec scheduleCancel(RegionEvent event, EventSpec cancel, long nowMillis) {
+    EventSpec scheduleCancel(RegionEvent event, EventSpec cancel, long nowMillis, StateVersion version) {
         ReturnForecast forecast = CommandTimes.getPlannedBeginMillis(event) > nowMillis
                         && event.periods().superseded().isEmpty()
                 ? ReturnForecast.getDefaultInstance()
@@ -130,7 +131,7 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
         if (event.getCancelMillis() != 0) {
             return scheduled.setCancelRampMillis(MAX_CANCEL_MILLIS).build();
         }
-        Ramp ramp = findFirstRamp(requested, event.controllerState().getLeaseStaggerMillis(), freeWatts);
+        Ramp ramp = findFirstRamp(requested, event.controllerState().getLeaseStaggerMillis(), freeWatts, version);
         return scheduled
                 .setCancelDelayMillis(ramp.startMillis() - nowMillis)
                 .setCancelRampMillis(ramp.getEndMillis() - nowMillis)
@@ -147,7 +148,7 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
     }
 
     /** Returns the permitted ramp that ends first, or else the one that exceeds the budget least. */
-    private static Ramp findFirstRamp(Ramp requested, long staggerMillis, double[] freeWatts) {
+    private static Ramp findFirstRamp(Ramp requested, long staggerMillis, double[] freeWatts, StateVersion version) {
         long nowMillis = requested.startMillis();
         // All events need the stagger to return. If leases expire before it has passed, none can wait for another.
         long minWindowMillis =
@@ -159,6 +160,9 @@ public record RampBudget(List<RegionEvent> events, EventSpec spec) {
                     return ramp;
                 }
             }
+        }
+        if (version.isVersion5()) {
+            return requested.withWindow(nowMillis, MAX_CANCEL_MILLIS);
         }
         return LongStream.iterate(0, millis -> millis < MAX_CANCEL_MILLIS, millis -> millis + STEP_MILLIS)
                 .filter(delayMillis -> delayMillis == 0 || delayMillis <= MAX_CANCEL_MILLIS - minWindowMillis)

@@ -7,6 +7,7 @@ import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.core.device.DeviceRegistry;
 import io.gridshed.core.device.DeviceTable;
 import io.gridshed.core.device.DeviceTableView;
+import io.gridshed.core.format.StateVersion;
 import io.gridshed.core.region.proto.RegionHeader;
 import io.gridshed.core.region.proto.SnapshotPart;
 import io.gridshed.core.store.RecordStore;
@@ -19,6 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Everything that a snapshot holds, as one store per table. A restore builds a new instance, so that readers switch to it at once. */
 final class RegionData {
 
+    final StateVersion version = new StateVersion(RegionStateMachine.FORMAT);
     final DeviceTable devices;
     final DeviceRegistry registry;
     final ShadowStore shadows = new ShadowStore();
@@ -53,6 +55,13 @@ final class RegionData {
         return headerStore.getHeader();
     }
 
+    void advanceVersion(int entryVersion) {
+        version.advanceVersion(entryVersion, this::convertVersion5);
+    }
+
+    /** Derives what a state of version 5 lacks. It may use only that state, so that a backup converts as a log does. */
+    private void convertVersion5() {}
+
     /** Returns the indexes of the owned devices among {@code deviceIds}, and reports the others. */
     RoaringBitmap findOwnedDevices(List<String> deviceIds, Consumer<String> skippedIdConsumer) {
         var owned = new RoaringBitmap();
@@ -69,7 +78,9 @@ final class RegionData {
 
     Stream<SnapshotPart> captureParts() {
         return Streams.concat(
-                Stream.of(SnapshotPart.newBuilder().setHeader(getHeader()).build()),
+                Stream.of(SnapshotPart.newBuilder()
+                        .setHeader(getHeader().toBuilder().setFormatVersion(version.getVersion()))
+                        .build()),
                 devices.captureParts(),
                 shadows.captureParts(devices.getPublishedCount()),
                 programs.captureParts(),
@@ -92,7 +103,9 @@ final class RegionData {
     static RegionData restoreParts(Iterator<SnapshotPart> parts, RecordStore store) {
         var data = new RegionData(store);
         checkArgument(parts.hasNext(), "The snapshot is empty");
-        data.headerStore.restoreHeader(parts.next().getHeader());
+        RegionHeader header = parts.next().getHeader();
+        data.version.restoreVersion(header.getFormatVersion());
+        data.headerStore.restoreHeader(header);
         while (parts.hasNext()) {
             SnapshotPart part = parts.next();
             if (part.getIsEnd()) {

@@ -48,7 +48,9 @@ import org.roaringbitmap.RoaringBitmap;
  * the other methods. Returned bitmaps must not be modified unless they are documented as new.
  */
 public final class RegionStateMachine implements RegionState {
-    public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, 5);
+    public static final StoredFormat FORMAT = new StoredFormat("control entry or snapshot", 5, 6);
+
+    private static final ControlEntry CHECKPOINT = createEntry(0).build();
 
     private volatile RegionData data = new RegionData(new MemoryRecordStore());
     private final DeviceRegistry registry = new DeviceTableView(() -> data.devices);
@@ -71,6 +73,10 @@ public final class RegionStateMachine implements RegionState {
     public ControlResult applyEntry(long logIndex, ControlEntry entry) {
         checkState(
                 logIndex > getAppliedIndex(), "logIndex=%s is not above appliedIndex=%s", logIndex, getAppliedIndex());
+        data.advanceVersion(entry.getFormatVersion());
+        if (entry.equals(CHECKPOINT)) {
+            return ControlResult.getDefaultInstance();
+        }
         ControlResult result = new EntryApplier(data).applyEntry(logIndex, entry);
         data.periods.recordIssuedStates(logIndex, getLoggedTimeMillis());
         data.restrictions.refreshIndexes();

@@ -310,7 +310,7 @@ final class RoundApplier {
         EventDesign design = EventDesigns.applyRound(tracked.event().design(), round, context.logIndex());
         return changed.withRound(
                 appliedRound,
-                markRestrictedCandidates(tracked.event(), design),
+                data.version.isVersion5() ? design : markRestrictedCandidates(tracked.event(), design),
                 createControllerState(tracked.event()));
     }
 

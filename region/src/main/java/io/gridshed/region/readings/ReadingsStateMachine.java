@@ -34,7 +34,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Applies the readings log to the reading store and the result versions. */
 public final class ReadingsStateMachine implements StateMachine, ReadingSource {
-    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 4);
+    private static final StoredFormat ENTRY_FORMAT = new StoredFormat("readings log entry", 2, 5);
     private static final int SNAPSHOT_VERSION = 2;
     private static final String STATE_FILE = "state";
     private static final String STORE_DIRECTORY = "store";
@@ -112,7 +112,9 @@ public final class ReadingsStateMachine implements StateMachine, ReadingSource {
                 return results.applyEntry(index, entry.getResult()).toByteArray();
             }
             case REGISTERS -> {
-                return registers.mergeBatch(entry.getRegisters()).toByteArray();
+                return registers
+                        .mergeBatch(entry.getRegisters(), entry.getFormatVersion())
+                        .toByteArray();
             }
             case COMMAND_NOT_SET -> throw new IllegalStateException("Readings log index=" + index + " has no command");
         }

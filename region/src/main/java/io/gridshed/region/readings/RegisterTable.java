@@ -7,21 +7,25 @@ import io.gridshed.core.readings.proto.RegisterBatch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /** The readings log's encoded {@link RegisterSet}s, by device index. Only the apply thread uses it. */
 final class RegisterTable {
     private final Int2ObjectMap<ByteString> registersByDevice = new Int2ObjectOpenHashMap<>();
 
     /** Returns the merged sets in the order of {@code batch}. */
-    RegisterBatch mergeBatch(RegisterBatch batch) {
+    RegisterBatch mergeBatch(RegisterBatch batch, int formatVersion) {
+        BinaryOperator<RegisterSet> merge = formatVersion > 4 ? RegisterSet::mergeWith : RegisterSet::mergeAsVersion4;
         var merged = RegisterBatch.newBuilder();
         for (DeviceRegisters additions : batch.getRegistersList()) {
             int deviceIndex = additions.getDeviceIndex();
             if (!additions.getRegisters().isEmpty()) {
                 registersByDevice.put(
                         deviceIndex,
-                        RegisterSet.parseBytes(getRegisters(deviceIndex).getRegisters())
-                                .mergeWith(RegisterSet.parseBytes(additions.getRegisters()))
+                        merge.apply(
+                                        RegisterSet.parseBytes(
+                                                getRegisters(deviceIndex).getRegisters()),
+                                        RegisterSet.parseBytes(additions.getRegisters()))
                                 .toBytes());
             }
             merged.addRegisters(getRegisters(deviceIndex));

@@ -2,6 +2,7 @@ package io.gridshed.server.node;
 
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.migration.CenterMigration;
+import io.gridshed.migration.Checkpoints;
 import io.gridshed.migration.ControlMigration;
 import io.gridshed.migration.ReadingsMigration;
 import io.gridshed.replication.StateMachine;
@@ -33,7 +34,14 @@ public final class LogMigrations {
         return new ReadingsMigration(live, controlReady);
     }
 
-    /** Loads a snapshot of any release into {@code live}, which no log is driving. */
+    /** Converts what a restore has loaded into {@code live} to the current version. {@code index} is above its last entry's. */
+    public static void applyCheckpoint(LogKind kind, StateMachine live, long index) {
+        if (kind != LogKind.READINGS) {
+            live.applyEntry(index, Checkpoints.createCurrentEntry());
+        }
+    }
+
+    /** Loads a snapshot of any release into {@code live}, which no log is driving. Call {@link #applyCheckpoint} afterwards. */
     public static void restoreSnapshot(
             LogKind kind,
             StateMachine live,
