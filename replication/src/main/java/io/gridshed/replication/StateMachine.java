@@ -53,7 +53,8 @@ public interface StateMachine {
     interface Snapshot {
         /**
          * Writes files and subdirectories into the empty {@code directory}. Called once, on a background thread, while
-         * later entries are applied. Hard links to immutable files avoid copies. The log syncs and checksums the files.
+         * later entries are applied. Hard links to immutable files avoid copies, and each kind of those needs a
+         * {@link FileVerifier}. The log syncs and checksums the files.
          */
         void writeTo(Path directory) throws IOException;
     }

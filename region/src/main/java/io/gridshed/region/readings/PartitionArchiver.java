@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,6 @@ final class PartitionArchiver {
     private final EntryEncoder entries;
     private final ArchivedSegments segments;
     private final Path stagingDirectory;
-    private final Set<ArchivedPartition> damagedRecords = ConcurrentHashMap.newKeySet();
 
     /** Sets the commands of the log for one series. */
     record EntryEncoder(
@@ -79,23 +77,22 @@ final class PartitionArchiver {
         }
     }
 
-    /** Verifies the damaged records and one other. The time selects that one, so that restarts skip none. */
+    /** Verifies the damaged records, and on the leader one other. The time selects that one, so that restarts skip none. */
     void verifyPartitions(long nowMillis) {
-        List<ArchivedPartition> records = isWriter() ? series.archivedPartitions.listRecords() : List.of();
+        List<ArchivedPartition> records = series.archivedPartitions.listRecords();
+        Set<ArchivedPartition> damagedRecords = segments.getDamagedRecords();
         damagedRecords.retainAll(records);
-        if (records.isEmpty()) {
-            return;
-        }
         Set<ArchivedPartition> selected = new HashSet<>(damagedRecords);
-        selected.add(records.get(Math.floorMod(nowMillis / VERIFICATION_PERIOD.toMillis(), records.size())));
+        if (isWriter() && !records.isEmpty()) {
+            selected.add(records.get(Math.floorMod(nowMillis / VERIFICATION_PERIOD.toMillis(), records.size())));
+        }
         for (ArchivedPartition archived : selected) {
             try {
                 segments.verifySegments(archived);
                 damagedRecords.remove(archived);
             } catch (DamagedArchiveException e) {
                 if (!series.changes.isExpired(archived.getPartition())) {
-                    LOG.error("The only copy of partition={} is damaged: {}", archived.getPartition(), e.getMessage());
-                    damagedRecords.add(archived);
+                    segments.reportDamage(archived, e);
                 }
             } catch (IOException e) {
                 LOG.warn("Cannot verify partition={}: {}", archived.getPartition(), e.toString());
@@ -104,7 +101,7 @@ final class PartitionArchiver {
     }
 
     int countDamagedPartitions() {
-        return damagedRecords.size();
+        return segments.getDamagedRecords().size();
     }
 
     private void archivePartition(long partition) throws IOException {

@@ -9,24 +9,31 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.collect.ImmutableList;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.DirectoryStore;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.core.readings.ReadingBlock;
 import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.core.readings.proto.ReadingsEntry;
 import io.gridshed.region.readings.store.ArchivedSegments;
 import io.gridshed.region.readings.store.SegmentStore;
+import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.InMemoryLog;
 import io.gridshed.replication.LogUnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +51,7 @@ class PartitionArchiverTest {
     Path directory;
 
     private final List<SegmentStore> stores = new ArrayList<>();
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final Random random = new Random(1);
     private int deviceCount = 300;
     private long pinnedMillis = -1;
@@ -161,6 +169,67 @@ class PartitionArchiverTest {
     }
 
     @Test
+    void reportsDamageThatAReadFindsAlsoOnAFollower() throws IOException {
+        Replica replica = startReplica(null);
+        long cut = replica.log.appendEntry(createEntry(200)).join().index();
+        archiveAllPartitions(replica);
+        replica.log.setLeader(false);
+        Files.delete(listObjects().getFirst());
+
+        assertThatThrownBy(() -> readValues(replica.readings, cut)).isInstanceOf(LogUnavailableException.class);
+
+        replica.archiver.verifyPartitions(0);
+        assertThat(replica.archiver.countDamagedPartitions()).isOne();
+    }
+
+    @Test
+    void stopsInsteadOfArchivingACorruptSegment() throws IOException {
+        Replica replica = startReplica(null);
+        replica.log.appendEntry(createEntry(200)).join();
+        replica.store.flushReadings();
+        Path file = ImmutableList.sortedCopyOf(MoreFiles.listFiles(directory.resolve("store-0")))
+                .getFirst();
+        try (var segment = new RandomAccessFile(file.toFile(), "rw")) {
+            segment.seek(segment.length() / 2);
+            int original = segment.read();
+            segment.seek(segment.length() / 2);
+            segment.write(original ^ 1);
+        }
+
+        assertThatThrownBy(() -> archiveAllPartitions(replica)).hasMessageContaining("stay on the nodes");
+
+        assertThat(fatalErrors).singleElement().asString().contains(file.getFileName() + " is corrupt");
+        assertThat(replica.readings.getDeviceSeries().archivedPartitions.listRecords())
+                .isEmpty();
+    }
+
+    @Test
+    void uploadAndVerificationFindAFlippedBitInEveryByte() throws IOException {
+        Replica replica = startReplica(null);
+        replica.log.appendEntry(createEntry(3)).join();
+        replica.store.flushReadings();
+        byte[] content =
+                Files.readAllBytes(ImmutableList.sortedCopyOf(MoreFiles.listFiles(directory.resolve("store-0")))
+                        .getFirst());
+        var archive = new FileArchive(new DirectoryStore(directory.resolve("archive")), List.of(new byte[1]), "north");
+        var segments = new ArchivedSegments(archive, GRID);
+        for (int position = 0; position < content.length; position++) {
+            byte[] corrupt = content.clone();
+            corrupt[position] ^= 2;
+            Path file = Files.write(directory.resolve("copy.segment"), corrupt);
+            assertThatThrownBy(() -> segments.uploadSegments(0, List.of(file)), "position=%d", position)
+                    .isInstanceOf(CorruptFileException.class);
+
+            // Earlier releases archived such files.
+            FileArchive.StoredFile stored = archive.uploadFile("partitions/0", file);
+            var archived = ArchivedPartition.newBuilder();
+            archived.addSegmentsBuilder().setKey(stored.key()).setSizeBytes(stored.sizeBytes());
+            assertThatThrownBy(() -> segments.verifySegments(archived.build()), "position=%d", position)
+                    .isInstanceOf(DamagedArchiveException.class);
+        }
+    }
+
+    @Test
     void deletesTheObjectsOfExpiredPartitionsOnceTheExpiryIsArchived() throws IOException {
         Replica replica = startReplica(null);
         replica.log.appendEntry(createEntry(200)).join();
@@ -189,8 +258,7 @@ class PartitionArchiverTest {
 
     /** Each replica has another backup secret, as after a rotation. */
     private Replica startReplica(@Nullable Replica snapshotSource) throws IOException {
-        var store = new SegmentStore(
-                directory.resolve("store-" + stores.size()), GRID, 64 << 20, Throwable::printStackTrace);
+        var store = new SegmentStore(directory.resolve("store-" + stores.size()), GRID, 64 << 20, fatalErrors::add);
         stores.add(store);
         var segments = new ArchivedSegments(
                 new FileArchive(

@@ -31,7 +31,7 @@ public final class OfflineReplicas {
 
     /**
      * Like {@link #createGroup}, for a group that starts from {@code snapshot} and continues after {@code lastIndex}.
-     * Every founding member needs the same arguments.
+     * Every founding member needs the same arguments. The caller has verified the snapshot's files, once for all members.
      *
      * @param term above every term of the group that this one replaces, so that none of its nodes can win an election
      */
@@ -47,7 +47,7 @@ public final class OfflineReplicas {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
             var snapshots = new SnapshotStore(directory.getGroupDirectory());
             snapshots.init(storage);
-            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), null, snapshot);
+            snapshots.writeSnapshot(TermIndex.valueOf(term, lastIndex), null, snapshot, _ -> {});
             snapshots.markRestored();
         }
         DurableFiles.syncTree(directory.getRoot());

@@ -5,6 +5,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.StoredFiles;
 import io.gridshed.replication.proto.SnapshotManifest;
 import java.io.File;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.util.Timestamp;
+import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +138,16 @@ final class SnapshotStore implements StateMachineStorage {
     /** Writes and publishes {@code snapshot}, then deletes older ones. */
     void writeSnapshot(TermIndex lastEntry, @Nullable LogEntryProto membership, StateMachine.Snapshot snapshot)
             throws IOException {
+        writeSnapshot(lastEntry, membership, snapshot, StoredFiles::verifyFile);
+    }
+
+    /** @param verifyFile checks each file that the previous snapshot lacks */
+    void writeSnapshot(
+            TermIndex lastEntry,
+            @Nullable LogEntryProto membership,
+            StateMachine.Snapshot snapshot,
+            CheckedConsumer<Path, IOException> verifyFile)
+            throws IOException {
         Path dataDirectory = Files.createDirectories(stagingDirectory.resolve(DATA_DIRECTORY));
         snapshot.writeTo(dataDirectory);
         var manifest = SnapshotManifest.newBuilder()
@@ -163,6 +175,7 @@ final class SnapshotStore implements StateMachineStorage {
             DurableFiles.syncPath(path);
             if (Files.isRegularFile(path)) {
                 manifest.addFiles(describeFile(path, relativePath.toString()));
+                verifyFile.accept(path);
             }
         }
         manifest.setCrc32C(computeChecksum(manifest.build()));

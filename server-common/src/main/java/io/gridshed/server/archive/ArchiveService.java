@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import io.gridshed.archive.Archiver;
 import io.gridshed.archive.ArchiverState;
+import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.LogUnavailableException;
 import io.gridshed.server.node.LogKind;
 import io.gridshed.server.node.NodeContext;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class ArchiveService implements AutoCloseable {
     private final Archiver archiver;
     private final TaskRunner tasks;
     private final TimedWaiter waiter;
+    private final Consumer<Throwable> haltNode;
     private final Signal writeSignal;
     private final Signal snapshotSignal;
     private final Lock lock = new ReentrantLock();
@@ -59,6 +62,7 @@ final class ArchiveService implements AutoCloseable {
         this.archiver = archiver;
         tasks = context.createTaskRunner();
         waiter = context.runtime().getWaiter();
+        haltNode = context.runtime()::haltNode;
         writeSignal = new Signal(waiter);
         snapshotSignal = new Signal(waiter);
     }
@@ -155,6 +159,9 @@ final class ArchiveService implements AutoCloseable {
             hasSnapshotFailed = false;
             snapshotRetryDelay = RETRY_DELAY;
             writeSignal.notifyWaiter();
+        } catch (CorruptFileException e) {
+            // Only a node with intact files can upload the snapshot.
+            haltNode.accept(e);
         } catch (IOException e) {
             LOG.warn("Cannot upload a snapshot to archive={}: {}", name, e.toString());
             hasSnapshotFailed = true;

@@ -3,6 +3,8 @@ package io.gridshed.server.store;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.replication.DurableFiles;
 import java.io.IOException;
@@ -16,9 +18,12 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -74,6 +79,9 @@ final class RocksDatabase implements RecordDatabase {
         options = createOptions();
         writeOptions = new WriteOptions().setDisableWAL(true);
         try {
+            if (!MoreFiles.listFiles(directory).isEmpty()) {
+                verifyManifest(directory);
+            }
             database = RocksDB.open(options, directory.toString());
         } catch (RocksDBException e) {
             throw new IOException("Cannot open the record store in directory=" + directory + ": " + e.getMessage(), e);
@@ -147,6 +155,11 @@ final class RocksDatabase implements RecordDatabase {
                             + failure.get().getMessage(),
                     failure.get());
         }
+        // The checkpoint has a copy of the MANIFEST, which an open database never reads again.
+        runCall(() -> {
+            verifyManifest(checkpointDirectory);
+            return true;
+        });
     }
 
     @Override
@@ -159,6 +172,31 @@ final class RocksDatabase implements RecordDatabase {
         } finally {
             lock.writeLock().unlock();
         }
+    }
+
+    /**
+     * Checks that the MANIFEST of a checkpoint lists exactly its table files. RocksDB takes a record with a damaged length for an
+     * unfinished write: it would open an earlier set of files without an error, and delete the later ones.
+     */
+    private static void verifyManifest(Path checkpointDirectory) throws RocksDBException {
+        try (Options readOptions = createOptions();
+                RocksDB checkpoint = RocksDB.openReadOnly(readOptions, checkpointDirectory.toString())) {
+            Set<String> differingNames = Sets.symmetricDifference(
+                    selectTableNames(checkpoint.getLiveFiles(/* flushMemtable= */ false).files.stream()
+                            .map(Path::of)),
+                    selectTableNames(MoreFiles.listFiles(checkpointDirectory).stream()));
+            if (!differingNames.isEmpty()) {
+                throw new IOException("it differs from its directory in files=" + differingNames);
+            }
+        } catch (RocksDBException | IOException e) {
+            throw new RocksDBException("Its MANIFEST, or a file that it lists, is corrupt: " + e.getMessage());
+        }
+    }
+
+    private static Set<String> selectTableNames(Stream<Path> files) {
+        return files.map(file -> file.getFileName().toString())
+                .filter(name -> name.endsWith(TableFileVerifier.SUFFIX))
+                .collect(Collectors.toSet());
     }
 
     /** Adds the first entries of the range to {@code batch}, and returns whether it has more. */
@@ -200,7 +238,7 @@ final class RocksDatabase implements RecordDatabase {
         }
     }
 
-    private static Options createOptions() {
+    static Options createOptions() {
         // The native options share the ownership of both objects.
         try (var cache = new LRUCache(CACHE_BYTES, /* numShardBits= */ 3);
                 var filter = new BloomFilter(FILTER_BITS_PER_KEY)) {
@@ -232,7 +270,7 @@ final class RocksDatabase implements RecordDatabase {
     }
 
     /** RocksDB itself deletes the extracted library only at a normal exit, so each killed process would leave one. */
-    private static synchronized void loadLibrary() throws IOException {
+    static synchronized void loadLibrary() throws IOException {
         if (!isLibraryLoaded) {
             Path libraryDirectory = Files.createTempDirectory("gridshed-rocksdb");
             try {

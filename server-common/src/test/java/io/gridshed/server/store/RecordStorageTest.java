@@ -7,20 +7,27 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.gridshed.core.store.MemoryRecordStore;
 import io.gridshed.core.store.RecordKey;
 import io.gridshed.core.store.RecordStore;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.StoredFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordStorageTest {
     private static final int KEY_COUNT = 3000;
@@ -124,6 +131,69 @@ class RecordStorageTest {
     }
 
     @Test
+    void aFlippedBitInTheWorkingManifestStopsTheNodeOrLosesNoRecord() throws IOException {
+        try (RecordStorage storage = createStorage("node")) {
+            writeTables(storage);
+            Path manifest = findFile(directory.resolve("node"), "MANIFEST-");
+            byte[] content = Files.readAllBytes(manifest);
+            for (int position = 0; position < content.length; position++) {
+                flipBit(manifest, content, position);
+                fatalErrors.clear();
+                try (RecordStorage copy = createStorage("copy")) {
+                    assertThat(listEntries(copy.restoreStore(writeSnapshot(storage.captureSnapshot()))))
+                            .as("position=%d", position)
+                            .isEqualTo(listEntries(expected));
+                } catch (UncheckedIOException _) {
+                    assertThat(fatalErrors)
+                            .singleElement()
+                            .asString()
+                            .contains(manifest.getParent().toString(), "MANIFEST");
+                }
+            }
+        }
+    }
+
+    @Test
+    void opensASnapshotWithAShortenedManifestWholeOrNotAtAll() throws IOException {
+        try (RecordStorage storage = createStorage("node")) {
+            Path snapshotDirectory = writeTables(storage);
+            Path manifest = findFile(snapshotDirectory, "MANIFEST-");
+            byte[] content = Files.readAllBytes(manifest);
+            for (int length = 0; length < content.length; length += 5) {
+                Files.write(manifest, Arrays.copyOf(content, length));
+                try {
+                    assertThat(listEntries(storage.restoreStore(snapshotDirectory)))
+                            .as("length=%d", length)
+                            .isEqualTo(listEntries(expected));
+                } catch (IOException e) {
+                    assertThat(e).hasMessageContaining("MANIFEST");
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".blob"})
+    void verificationFindsAFlippedBitInEveryByte(String suffix) throws IOException {
+        Path file;
+        try (RecordStorage storage = createStorage("node")) {
+            RecordStore store = storage.createStore();
+            store.writeValue(createKey(1), new byte[100]);
+            store.writeValue(createKey(2), new byte[DatabaseStorage.DEFAULT_BUFFER_BYTES / 2]);
+            store.writeValue(createKey(3), new byte[DatabaseStorage.DEFAULT_BUFFER_BYTES]);
+            file = findFile(writeSnapshot(storage.captureSnapshot()), suffix);
+        }
+        StoredFiles.verifyFile(file);
+        byte[] content = Files.readAllBytes(file);
+        for (int position = 0; position < content.length; position++) {
+            flipBit(file, content, position);
+
+            assertThatThrownBy(() -> StoredFiles.verifyFile(file), "position=%d of %d", position, content.length)
+                    .hasMessageContaining(file + " is corrupt");
+        }
+    }
+
+    @Test
     void aClosedStoreRefusesReads() throws IOException {
         RecordStorage storage = createStorage("node");
         RecordStore store = storage.createStore();
@@ -148,6 +218,23 @@ class RecordStorageTest {
         }
     }
 
+    /** Each snapshot flushes one table. Returns the last snapshot. */
+    @CanIgnoreReturnValue
+    private Path writeTables(RecordStorage storage) throws IOException {
+        RecordStore store = storage.createStore();
+        writeRandomChanges(store, 1000);
+        writeSnapshot(storage.captureSnapshot());
+        writeRandomChanges(store, 1000);
+        return writeSnapshot(storage.captureSnapshot());
+    }
+
+    private static void flipBit(Path file, byte[] content, int position) throws IOException {
+        byte[] corrupt = content.clone();
+        corrupt[position] ^= 0x40;
+        Files.write(file, corrupt, StandardOpenOption.WRITE);
+    }
+
+    @CanIgnoreReturnValue
     private Path writeSnapshot(StateMachine.Snapshot snapshot) throws IOException {
         Path snapshotDirectory = Files.createTempDirectory(directory, "snapshot");
         snapshot.writeTo(snapshotDirectory);
@@ -155,8 +242,12 @@ class RecordStorageTest {
     }
 
     private static Path findTableFile(Path snapshotDirectory) throws IOException {
-        return DurableFiles.listTree(snapshotDirectory).stream()
-                .filter(file -> file.toString().endsWith(".sst"))
+        return findFile(snapshotDirectory, ".sst");
+    }
+
+    private static Path findFile(Path root, String namePart) throws IOException {
+        return DurableFiles.listTree(root).stream()
+                .filter(file -> file.getFileName().toString().contains(namePart))
                 .findFirst()
                 .orElseThrow();
     }

@@ -3,6 +3,7 @@ package io.gridshed.region.readings.store;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import io.gridshed.archive.DamagedArchiveException;
 import io.gridshed.archive.FileArchive;
 import io.gridshed.core.premises.PremisesGrid;
 import io.gridshed.core.readings.ReadingBlock;
@@ -10,28 +11,46 @@ import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingQuery;
 import io.gridshed.core.readings.proto.ArchivedPartition;
 import io.gridshed.replication.LogUnavailableException;
+import io.gridshed.replication.StoredFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and writes the {@link Segment} files that have moved to the archive. A query fetches only the chunks of its devices. Thread-safe. */
-public record ArchivedSegments(FileArchive archive, ReadingGrid grid, String directoryName) {
+public record ArchivedSegments(
+        FileArchive archive,
+        ReadingGrid grid,
+        String directoryName,
+        ConcurrentMap<String, Set<ArchivedPartition>> damagedRecordsByDirectory) {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchivedSegments.class);
+
     public ArchivedSegments(FileArchive archive, ReadingGrid grid) {
-        this(archive, grid, "partitions");
+        this(archive, grid, "partitions", new ConcurrentHashMap<>());
     }
 
     /** Returns the segments of the premises meters in the same archive. */
     public ArchivedSegments getPremisesSegments() {
-        return new ArchivedSegments(archive, PremisesGrid.createGrid(grid.getIntervalSeconds()), "premises-partitions");
+        return new ArchivedSegments(
+                archive,
+                PremisesGrid.createGrid(grid.getIntervalSeconds()),
+                "premises-partitions",
+                damagedRecordsByDirectory);
     }
 
-    /** Returns the record for the log, without its range of log indexes. */
+    /** Returns the record for the log, without its range of log indexes. Every copy is then known to be intact. */
     public ArchivedPartition.Builder uploadSegments(long partition, List<Path> files) throws IOException {
         ArchivedPartition.Builder archived = ArchivedPartition.newBuilder().setPartition(partition);
         for (Path path : files) {
             FileArchive.StoredFile file = archive.uploadFile(formatDirectory(partition), path);
+            // The upload has compared the copy only with this file.
+            StoredFiles.verifyFile(path);
             archived.addSegmentsBuilder().setKey(file.key()).setSizeBytes(file.sizeBytes());
         }
         return archived;
@@ -58,15 +77,40 @@ public record ArchivedSegments(FileArchive archive, ReadingGrid grid, String dir
                 Segment.scanRuns(
                         query,
                         archived.getPrecedingLogIndex(),
-                        index -> Segment.decompressFrame(readFrame(file, index), decompressor),
+                        index -> loadBlock(archived, file, index, decompressor),
                         consumer);
             }
         }
     }
 
+    /** Authenticates every chunk, and checks the footer and every block of each segment. */
     public void verifySegments(ArchivedPartition archived) throws IOException {
-        for (FileArchive.StoredFile file : listFiles(archived)) {
-            archive.verifyFile(file);
+        FileArchive source = archive;
+        try (var decompressor = new ZstdDecompressCtx()) {
+            for (FileArchive.StoredFile file : listFiles(archived)) {
+                archive.verifyFile(file);
+                int blockCount = readBlockCount(source, file);
+                int footerBytes = (blockCount + 1) * Long.BYTES + Segment.TRAILER_BYTES;
+                ByteBuffer footer =
+                        ByteBuffer.wrap(source.readBytes(file, file.sizeBytes() - footerBytes, footerBytes));
+                if (Segment.computeChecksum(footer.array()) != footer.getInt(footerBytes - Integer.BYTES)) {
+                    throw describeDamage(file, "its footer");
+                }
+                for (int block = 0; block < blockCount; block++) {
+                    var _ = readBlock(source, file, block, decompressor);
+                }
+            }
+        }
+    }
+
+    /** Returns the modifiable set of the records that {@link #reportDamage} has received. */
+    public Set<ArchivedPartition> getDamagedRecords() {
+        return damagedRecordsByDirectory.computeIfAbsent(directoryName, _ -> ConcurrentHashMap.newKeySet());
+    }
+
+    public void reportDamage(ArchivedPartition archived, DamagedArchiveException damage) {
+        if (getDamagedRecords().add(archived)) {
+            LOG.error("The only copy of partition={} is damaged: {}", archived.getPartition(), damage.getMessage());
         }
     }
 
@@ -74,20 +118,53 @@ public record ArchivedSegments(FileArchive archive, ReadingGrid grid, String dir
         archive.deleteDirectory(formatDirectory(partition));
     }
 
-    private byte[] readFrame(FileArchive.StoredFile file, int block) {
+    private byte[] loadBlock(
+            ArchivedPartition archived, FileArchive.StoredFile file, int block, ZstdDecompressCtx decompressor) {
         try {
-            long trailerOffset = file.sizeBytes() - Segment.TRAILER_BYTES;
-            int blockCount = Ints.fromByteArray(archive.readBytes(file, trailerOffset + 3 * Long.BYTES, Integer.BYTES));
-            if (block >= blockCount) {
-                return new byte[0];
-            }
-            ByteBuffer offsets = ByteBuffer.wrap(
-                    archive.readBytes(file, trailerOffset - (blockCount + 1L - block) * Long.BYTES, 2 * Long.BYTES));
-            long start = offsets.getLong();
-            return archive.readBytes(file, start, Math.toIntExact(offsets.getLong() - start));
+            return readBlock(archive, file, block, decompressor);
         } catch (IOException e) {
+            if (e instanceof DamagedArchiveException damage) {
+                reportDamage(archived, damage);
+            }
             throw new LogUnavailableException("Cannot read old readings from the archive: " + e.getMessage());
         }
+    }
+
+    private static byte[] readBlock(
+            FileArchive source, FileArchive.StoredFile file, int block, ZstdDecompressCtx decompressor)
+            throws IOException {
+        int blockCount = readBlockCount(source, file);
+        if (block >= blockCount) {
+            return new byte[0];
+        }
+        ByteBuffer offsets = ByteBuffer.wrap(source.readBytes(
+                file,
+                file.sizeBytes() - Segment.TRAILER_BYTES - (blockCount + 1L - block) * Long.BYTES,
+                2 * Long.BYTES));
+        long start = offsets.getLong();
+        long end = offsets.getLong();
+        if (start < 0 || end < start || end > Math.min(file.sizeBytes(), start + Integer.MAX_VALUE)) {
+            throw describeDamage(file, "its footer");
+        }
+        byte[] frame = source.readBytes(file, start, (int) (end - start));
+        try {
+            return frame.length == 0 ? frame : Segment.decompressFrame(frame, decompressor);
+        } catch (IOException e) {
+            throw describeDamage(file, "block=" + block + ": " + e.getMessage());
+        }
+    }
+
+    private static int readBlockCount(FileArchive source, FileArchive.StoredFile file) throws IOException {
+        long trailerOffset = file.sizeBytes() - Segment.TRAILER_BYTES;
+        int blockCount = Ints.fromByteArray(source.readBytes(file, trailerOffset + 3 * Long.BYTES, Integer.BYTES));
+        if (blockCount < 0 || (blockCount + 1L) * Long.BYTES > Math.min(trailerOffset, Integer.MAX_VALUE / 2)) {
+            throw describeDamage(file, "its footer");
+        }
+        return blockCount;
+    }
+
+    private static DamagedArchiveException describeDamage(FileArchive.StoredFile file, String part) {
+        return new DamagedArchiveException("A segment in directory=" + file.directory() + " is corrupt in " + part);
     }
 
     private List<FileArchive.StoredFile> listFiles(ArchivedPartition archived) {

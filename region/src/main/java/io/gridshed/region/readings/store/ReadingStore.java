@@ -39,7 +39,7 @@ public interface ReadingStore extends AutoCloseable {
         return List.of();
     }
 
-    /** Links the partition's files into {@code target}, in log order. Returns none until they hold {@code logIndex}. Any thread may call it. */
+    /** Verifies the partition's files, and links them into {@code target} in log order. Returns none until they hold {@code logIndex}. Any thread may call it. */
     default List<Path> linkSegments(long partition, long logIndex, Path target) throws IOException {
         return List.of();
     }

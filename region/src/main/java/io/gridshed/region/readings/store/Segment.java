@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
@@ -31,7 +32,13 @@ import java.util.zip.CRC32C;
 final class Segment implements AutoCloseable {
     static final int DEVICES_PER_BLOCK = 256;
     static final int FORMAT_VERSION = 2;
+    static final String SUFFIX = ".segment";
     static final int TRAILER_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
+
+    private static final int MAX_BLOCK_BYTES = Integer.MAX_VALUE - 8;
+
+    /** Zstandard needs 4 bytes for every 128 KiB. */
+    private static final long MAX_COMPRESSION_RATIO = 1 << 15;
 
     private static final ValueLayout.OfLong OFFSET_LAYOUT =
             ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -43,10 +50,13 @@ final class Segment implements AutoCloseable {
     private final Scope scope;
     private final int blockCount;
 
+    /** Known from the verified footer. A frame proves that its offsets are still intact, but an empty block has none. */
+    private final BitSet filledBlocks = new BitSet();
+
     /** What a segment covers. The log indexes are inclusive. */
     record Scope(long partition, long firstLogIndex, long lastLogIndex) {
         String getFileName() {
-            return partition + "-" + firstLogIndex + "-" + lastLogIndex + ".segment";
+            return partition + "-" + firstLogIndex + "-" + lastLogIndex + SUFFIX;
         }
     }
 
@@ -63,6 +73,9 @@ final class Segment implements AutoCloseable {
             byte[] footer = offsets.toArray(ValueLayout.JAVA_BYTE);
             if (formatVersion != FORMAT_VERSION || trailer.getInt() != computeChecksum(footer)) {
                 throw new IOException("formatVersion=" + formatVersion + " or the footer checksum is wrong");
+            }
+            for (int block = 0; block < blockCount; block++) {
+                filledBlocks.set(block, getOffset(block) != getOffset(block + 1));
             }
         } catch (IOException | IndexOutOfBoundsException e) {
             arena.close();
@@ -117,20 +130,34 @@ final class Segment implements AutoCloseable {
 
     /** Returns the decompressed {@code block}, which is empty beyond the last one. */
     byte[] readBlock(int block, ZstdDecompressCtx decompressor) {
-        long start = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block, blockCount));
-        long end = offsets.getAtIndex(OFFSET_LAYOUT, Math.min(block + 1, blockCount));
-        byte[] frame = content.asSlice(start, end - start).toArray(ValueLayout.JAVA_BYTE);
+        if (!filledBlocks.get(block)) {
+            return new byte[0];
+        }
+        long start = getOffset(block);
         try {
-            return decompressFrame(frame, decompressor);
-        } catch (ZstdException | ArithmeticException e) {
+            return decompressFrame(
+                    content.asSlice(start, getOffset(block + 1) - start).toArray(ValueLayout.JAVA_BYTE), decompressor);
+        } catch (IOException | IndexOutOfBoundsException e) {
             throw new UncheckedIOException(new IOException("Segment " + path + " is corrupt in block=" + block, e));
         }
     }
 
-    static byte[] decompressFrame(byte[] frame, ZstdDecompressCtx decompressor) {
-        return frame.length == 0
-                ? frame
-                : decompressor.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
+    static byte[] decompressFrame(byte[] frame, ZstdDecompressCtx decompressor) throws IOException {
+        try {
+            // A damaged header can announce any size.
+            long contentBytes = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
+            if (contentBytes <= 0 || contentBytes > Math.min(MAX_BLOCK_BYTES, MAX_COMPRESSION_RATIO * frame.length)) {
+                throw new IOException(
+                        "A frame of sizeBytes=" + frame.length + " cannot have contentBytes=" + contentBytes);
+            }
+            return decompressor.decompress(frame, (int) contentBytes);
+        } catch (ZstdException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private long getOffset(int block) {
+        return offsets.getAtIndex(OFFSET_LAYOUT, block);
     }
 
     @Override

@@ -12,8 +12,10 @@ import io.gridshed.core.readings.ReadingFlags;
 import io.gridshed.core.readings.ReadingGrid;
 import io.gridshed.core.readings.ReadingMarkers;
 import io.gridshed.core.readings.ReadingQuery;
+import io.gridshed.replication.CorruptFileException;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.StoredFiles;
 import io.gridshed.server.node.ThreadPriorities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -198,6 +200,20 @@ public final class SegmentStore implements ReadingStore {
 
     @Override
     public List<Path> linkSegments(long partition, long logIndex, Path target) throws IOException {
+        List<Path> links = linkPartition(partition, logIndex, target);
+        try {
+            for (Path link : links) {
+                StoredFiles.verifyFile(link);
+            }
+        } catch (CorruptFileException e) {
+            // Only a node with intact files can archive the partition.
+            fatalErrorHandler.accept(e);
+            throw e;
+        }
+        return links;
+    }
+
+    private List<Path> linkPartition(long partition, long logIndex, Path target) throws IOException {
         viewLock.readLock().lock();
         try {
             List<Segment> segments = view.segmentsByPartition().get(partition);

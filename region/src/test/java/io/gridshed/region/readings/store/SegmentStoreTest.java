@@ -20,9 +20,12 @@ import io.gridshed.core.readings.proto.EnergyRange;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.replication.DurableFiles;
 import io.gridshed.replication.StateMachine;
+import io.gridshed.replication.StoredFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -140,6 +143,31 @@ class SegmentStoreTest {
                 assertThat(readStore(store, createFullQuery(1))).isEqualTo(expected);
             } catch (RuntimeException e) {
                 assertThat(e).hasMessageContaining(file.getFileName().toString());
+            }
+        }
+    }
+
+    /** The footer of an open segment is mapped too, and a merge would copy what a read returns. */
+    @Test
+    void everyFlippedBitOfAnOpenSegmentIsReportedOrChangesNoAnswer() throws IOException {
+        try (SegmentStore store = openStore("store", 1 << 20)) {
+            store.addBatch(new LoggedBatch(1, false, packBatch(createBatch(300, createChunk(0, 5, 6, 7))), Map.of()));
+            Path file = Iterables.getOnlyElement(MoreFiles.listFiles(writeSnapshot(store, "snapshot")));
+            Map<Key, Value> expected = readStore(store, createFullQuery(1));
+            byte[] content = Files.readAllBytes(file);
+            for (int bit = 0; bit < Byte.SIZE * content.length; bit++) {
+                byte[] corrupt = content.clone();
+                corrupt[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+                Files.write(file, corrupt, StandardOpenOption.WRITE);
+                fatalErrors.clear();
+                try {
+                    assertThat(readStore(store, createFullQuery(1)))
+                            .as("bit=%d", bit)
+                            .isEqualTo(expected);
+                } catch (UncheckedIOException _) {
+                    assertThat(fatalErrors).hasSize(1);
+                    assertThatThrownBy(() -> StoredFiles.verifyFile(file)).hasMessageContaining(file + " is corrupt");
+                }
             }
         }
     }
