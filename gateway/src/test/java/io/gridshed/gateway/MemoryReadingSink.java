@@ -3,11 +3,14 @@ package io.gridshed.gateway;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.protocol.message.ChunkView;
+import io.gridshed.protocol.message.Reading;
 import io.gridshed.protocol.message.ReadingChunk;
 import io.gridshed.protocol.message.UploadRejection;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -22,6 +25,9 @@ final class MemoryReadingSink implements ReadingSink {
     volatile CompletableFuture<?> commitGate = CompletableFuture.completedFuture(null);
 
     final AtomicInteger submittedChunkCount = new AtomicInteger();
+
+    /** In the order of their commits, with repetitions. */
+    final Queue<Reading> committedReadings = new ConcurrentLinkedQueue<>();
 
     private record ReadingKey(int deviceIndex, long intervalStartMillis) {}
 
@@ -73,7 +79,9 @@ final class MemoryReadingSink implements ReadingSink {
         }
         batch.forEachChunk((deviceIndex, bytes, offset, length) -> ReadingChunk.parseChunk(bytes, offset, length)
                 .toReadings()
-                .forEach(reading ->
-                        readings.putIfAbsent(new ReadingKey(deviceIndex, reading.intervalStartMillis()), priority)));
+                .forEach(reading -> {
+                    committedReadings.add(reading);
+                    readings.putIfAbsent(new ReadingKey(deviceIndex, reading.intervalStartMillis()), priority);
+                }));
     }
 }

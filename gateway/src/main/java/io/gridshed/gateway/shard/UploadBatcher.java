@@ -1,6 +1,7 @@
 package io.gridshed.gateway.shard;
 
 import io.gridshed.core.device.DeviceRegistry;
+import io.gridshed.core.readings.MarkerFilter;
 import io.gridshed.core.readings.ReadingBatch;
 import io.gridshed.core.readings.ReadingSink;
 import io.gridshed.core.region.RegionState;
@@ -71,6 +72,7 @@ final class UploadBatcher {
     private final DeviceRegistry registry;
     private final BacklogCreditAllocator credits;
     private final ReadingSink sink;
+    private final MarkerFilter markerFilter;
     private final ReadingSink.Priority priority;
     private final ObjectPool<PendingUpload> uploadPool = new ObjectPool<>(PendingUpload::new);
     private final ArrayDeque<PendingUpload> openUploads = new ArrayDeque<>();
@@ -96,6 +98,7 @@ final class UploadBatcher {
         this.counters = counters;
         this.regionState = regionState;
         registry = regionState.getRegistry();
+        markerFilter = new MarkerFilter(registry);
         this.credits = credits;
         this.sink = sink;
         this.priority = priority;
@@ -152,13 +155,14 @@ final class UploadBatcher {
             sendOutcome(upload, false, nowMillis);
             return;
         }
-        if (!openBatch.hasRoomFor(chunk.getLength())) {
+        ChunkView stored = markerFilter.removeMarkers(deviceIndex, chunk);
+        if (!openBatch.hasRoomFor(stored.getLength())) {
             closeOpenBatch();
         }
         if (openBatch.isEmpty()) {
             openIntervalNumber = nowMillis / BATCH_INTERVAL_MILLIS;
         }
-        openBatch.addChunk(deviceIndex, chunk.getArray(), chunk.getOffset(), chunk.getLength());
+        openBatch.addChunk(deviceIndex, stored.getArray(), stored.getOffset(), stored.getLength());
         openUploads.addLast(upload);
         if (priority == ReadingSink.Priority.BACKLOG) {
             pendingBacklogDevices.add(deviceIndex);
