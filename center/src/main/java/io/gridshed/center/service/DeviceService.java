@@ -12,7 +12,6 @@ import io.gridshed.client.config.ConnectorConfig;
 import io.gridshed.client.csv.CsvWriter;
 import io.gridshed.client.http.ProblemType;
 import io.gridshed.client.operator.BootstrapNodes;
-import io.gridshed.client.operator.Checks;
 import io.gridshed.client.operator.CredentialsRequest;
 import io.gridshed.client.operator.DeviceListRequest;
 import io.gridshed.client.operator.KeyStatus;
@@ -23,7 +22,6 @@ import io.gridshed.core.center.CenterState;
 import io.gridshed.core.center.DeviceDirectory;
 import io.gridshed.core.center.proto.Decision;
 import io.gridshed.core.center.proto.RotateKeys;
-import io.gridshed.core.device.DeviceField;
 import io.gridshed.core.device.DeviceIdTable;
 import io.gridshed.protocol.credential.DeviceKeyDeriver;
 import io.gridshed.protocol.credential.Secret;
@@ -32,7 +30,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -46,7 +43,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.roaringbitmap.RoaringBitmap;
 
 /** Moves and removes devices, and manages their keys. */
 public final class DeviceService {
@@ -71,45 +67,8 @@ public final class DeviceService {
     public OperationResponse moveDevices(Caller caller, MoveRequest request) {
         getConfig.get().getRegion(request.destinationRegion());
         return request.deviceIds().isEmpty()
-                ? moveLabelledDevices(caller, request)
+                ? awaitParts(caller, new LabelledMove(replica, caller, request).commitParts())
                 : releaseDevices(caller, "move_devices", request, request.deviceIds(), request.destinationRegion());
-    }
-
-    /** Commits one part per range of device indexes, under a key of that range, so that a repeated request resumes. */
-    private OperationResponse moveLabelledDevices(Caller caller, MoveRequest request) {
-        DeviceDirectory directory = replica.readCurrentState(CenterState::getDirectory);
-        RoaringBitmap devices = RoaringBitmap.or(
-                findLabelledDevices(DeviceField.FEEDER, "feeders", request.feeders()),
-                findLabelledDevices(DeviceField.SUBSTATION, "substations", request.substations()));
-        runner.commitRequest(caller, "move_devices", request, operation -> operation.setIsRepeatable(true));
-        List<Decision> parts = new ArrayList<>();
-        for (long startIndex = 0; startIndex < directory.getDeviceCount(); startIndex += Checks.MAX_ID_COUNT) {
-            List<String> deviceIds = devices.selectRange(startIndex, startIndex + Checks.MAX_ID_COUNT).stream()
-                    .filter(index -> !directory.getFinalRegion(index).isEmpty())
-                    .mapToObj(directory::getDeviceId)
-                    .toList();
-            if (!deviceIds.isEmpty()) {
-                // No client's key has a space.
-                parts.add(runner.commitRequest(
-                        new Caller(caller.principal(), caller.requestId() + " " + startIndex, caller.tokenId()),
-                        "move_devices",
-                        request,
-                        operation -> operation
-                                .getReleaseDevicesBuilder()
-                                .addAllDeviceIds(deviceIds)
-                                .setDestinationRegion(request.destinationRegion())));
-            }
-        }
-        return awaitParts(caller, parts);
-    }
-
-    private RoaringBitmap findLabelledDevices(DeviceField field, String parameter, List<String> names) {
-        return replica.readState(state -> {
-            List<String> unknownNames =
-                    state.getDirectory().matchLabels(field, names).unknownLabels();
-            Checks.checkInput(unknownNames.isEmpty(), "No device has " + parameter + "=" + unknownNames);
-            return state.getDirectory().findLabelledDevices(field, names);
-        });
     }
 
     private OperationResponse awaitParts(Caller caller, List<Decision> parts) {

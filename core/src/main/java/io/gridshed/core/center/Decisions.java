@@ -7,7 +7,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Creates the decisions that operations return. {@link CenterState} adds the request's identity. */
-final class Decisions {
+public final class Decisions {
     private static final int MAX_LISTED_ID_COUNT = 5;
 
     private Decisions() {}
@@ -32,7 +32,7 @@ final class Decisions {
                 .build();
     }
 
-    static String listIds(Collection<String> ids) {
+    public static String listIds(Collection<String> ids) {
         String head = ids.stream().limit(MAX_LISTED_ID_COUNT).collect(Collectors.joining(", "));
         return ids.size() > MAX_LISTED_ID_COUNT ? head + " and " + (ids.size() - MAX_LISTED_ID_COUNT) + " more" : head;
     }
