@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkElementIndex;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -47,8 +49,16 @@ public final class DeviceIdTable {
     /** Each identifier is a length byte and its bytes, within one page. */
     private volatile byte[][] pages = new byte[0][];
 
-    private int nextAddress;
+    /** The used bytes of the last page. */
+    private int pageEndOffset = PAGE_BYTES;
+
+    /** An identifier's page within its span, above its offset in that page. A span has as many pages as an address can name. */
     private final IntColumn addresses = new IntColumn();
+
+    private final int pagesPerSpan;
+
+    /** The index of the first identifier of each span but the first. */
+    private volatile int[] spanStartIndexes = {};
 
     /**
      * Open addressing with linear probing. A slot is 0, or holds index + 1 under the top bits of the identifier's hash,
@@ -66,6 +76,15 @@ public final class DeviceIdTable {
     /** Keeps the compiler from removing the loads of {@link #loadSlots}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchedContents;
+
+    public DeviceIdTable() {
+        this(1 << (Integer.SIZE - PAGE_SHIFT));
+    }
+
+    @VisibleForTesting
+    DeviceIdTable(int pagesPerSpan) {
+        this.pagesPerSpan = pagesPerSpan;
+    }
 
     /** Returns whether {@code id} has 1 to {@link #MAX_ID_BYTES} bytes in UTF-8. */
     public static boolean isValidId(String id) {
@@ -133,7 +152,7 @@ public final class DeviceIdTable {
     /** Returns a copy of the identifier's UTF-8 bytes. */
     public byte[] getIdBytes(int index) {
         int address = addresses.getValue(checkElementIndex(index, count));
-        byte[] page = pages[address >>> PAGE_SHIFT];
+        byte[] page = pages[getPageIndex(index, address)];
         int start = address & (PAGE_BYTES - 1);
         return Arrays.copyOfRange(page, start + 1, start + 1 + page[start]);
     }
@@ -186,10 +205,12 @@ public final class DeviceIdTable {
         if (idCount == 0) {
             return Stream.empty();
         }
-        int endAddress = addresses.getValue(idCount - 1) + 1 + getIdBytes(idCount - 1).length;
-        return IntStream.range(0, Math.ceilDiv(endAddress, PAGE_BYTES))
-                .mapToObj(pageIndex -> ByteString.copyFrom(
-                        pages[pageIndex], 0, Math.min(PAGE_BYTES, endAddress - pageIndex * PAGE_BYTES)));
+        int lastAddress = addresses.getValue(idCount - 1);
+        int lastPageIndex = getPageIndex(idCount - 1, lastAddress);
+        int endOffset = (lastAddress & (PAGE_BYTES - 1)) + 1 + getIdBytes(idCount - 1).length;
+        return IntStream.rangeClosed(0, lastPageIndex)
+                .mapToObj(pageIndex ->
+                        ByteString.copyFrom(pages[pageIndex], 0, pageIndex == lastPageIndex ? endOffset : PAGE_BYTES));
     }
 
     /** Appends a page of {@link #encodePages}. Its identifiers can be found only after {@link #rebuildSlots}. */
@@ -204,9 +225,9 @@ public final class DeviceIdTable {
                     page[start] > 0 && start + page[start] < image.size(),
                     "Invalid identifier at index=%s",
                     count + pageAddresses.size());
-            pageAddresses.add(nextAddress + start);
+            pageAddresses.add(createAddress(start));
         }
-        nextAddress += start;
+        pageEndOffset = start;
         addresses.setValues(count, pageAddresses.elements(), pageAddresses.size());
         int newCount = count + pageAddresses.size();
         count = newCount;
@@ -214,23 +235,33 @@ public final class DeviceIdTable {
 
     private byte[] appendPage() {
         var page = new byte[PAGE_BYTES];
-        nextAddress = pages.length * PAGE_BYTES;
+        if (pages.length > 0 && pages.length % pagesPerSpan == 0) {
+            spanStartIndexes = Ints.concat(spanStartIndexes, new int[] {count});
+        }
+        pageEndOffset = 0;
         pages = ObjectArrays.concat(pages, page);
         return page;
     }
 
     private int storeBytes(byte[] bytes, int offset, int length) {
-        int allocatedBytes = Math.multiplyExact(pages.length, PAGE_BYTES);
-        if (allocatedBytes - nextAddress <= length) {
-            appendPage();
-        }
-        int address = nextAddress;
-        byte[] page = pages[address >>> PAGE_SHIFT];
-        int start = address & (PAGE_BYTES - 1);
+        byte[] page = PAGE_BYTES - pageEndOffset <= length ? appendPage() : pages[pages.length - 1];
+        int start = pageEndOffset;
         page[start] = (byte) length;
         System.arraycopy(bytes, offset, page, start + 1, length);
-        nextAddress += 1 + length;
-        return address;
+        pageEndOffset += 1 + length;
+        return createAddress(start);
+    }
+
+    private int createAddress(int offsetInLastPage) {
+        return ((pages.length - 1) % pagesPerSpan) << PAGE_SHIFT | offsetInLastPage;
+    }
+
+    private int getPageIndex(int index, int address) {
+        int pageIndex = address >>> PAGE_SHIFT;
+        for (int spanStartIndex : spanStartIndexes) {
+            pageIndex += index >= spanStartIndex ? pagesPerSpan : 0;
+        }
+        return pageIndex;
     }
 
     /** Replaces the slots with a table that has room for another identifier. */
@@ -282,7 +313,7 @@ public final class DeviceIdTable {
         int[] hashes = new int[endIndex - firstIndex];
         for (int offset = 0; offset < hashes.length; offset++) {
             int address = addresses.getValue(firstIndex + offset);
-            byte[] page = pages[address >>> PAGE_SHIFT];
+            byte[] page = pages[getPageIndex(firstIndex + offset, address)];
             int start = address & (PAGE_BYTES - 1);
             hashes[offset] = computeHash(page, start + 1, page[start]);
         }
@@ -295,7 +326,7 @@ public final class DeviceIdTable {
 
     private boolean hasBytes(int index, byte[] bytes, int offset, int length) {
         int address = addresses.getValue(index);
-        byte[] page = pages[address >>> PAGE_SHIFT];
+        byte[] page = pages[getPageIndex(index, address)];
         int start = address & (PAGE_BYTES - 1);
         return Arrays.equals(page, start + 1, start + 1 + page[start], bytes, offset, offset + length);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeviceIdTableTest {
@@ -26,6 +27,25 @@ class DeviceIdTableTest {
         assertThatIllegalArgumentException().isThrownBy(() -> table.addId("ä".repeat(33)));
         assertThatIllegalArgumentException().isThrownBy(() -> table.addId(""));
         assertThat(table.getCount()).isEqualTo(1);
+    }
+
+    /** A real span has 4 GiB. */
+    @Test
+    void findsAndRestoresIdsBeyondTheRangeOfAnAddress() {
+        var original = new DeviceIdTable(/* pagesPerSpan= */ 2);
+        var restored = new DeviceIdTable(/* pagesPerSpan= */ 2);
+        IntStream.range(0, 20_000).forEach(index -> original.addId(createId(index)));
+        original.encodePages(15_000).forEach(restored::restorePage);
+        restored.rebuildSlots();
+        IntStream.range(15_000, 20_000).forEach(index -> restored.addId(createId(index)));
+
+        assertThat(restored.encodePages(20_000))
+                .hasSizeGreaterThan(4)
+                .isEqualTo(original.encodePages(20_000).toList());
+        for (int index = 0; index < 20_000; index++) {
+            assertThat(original.getId(index)).isEqualTo(createId(index));
+            assertThat(restored.findIndex(createId(index))).isEqualTo(index);
+        }
     }
 
     @Test
