@@ -29,6 +29,7 @@ import io.gridshed.center.service.TopologyService;
 import io.gridshed.center.signon.SignOnService;
 import io.gridshed.client.operator.ClusterHealth;
 import io.gridshed.core.center.CenterState;
+import io.gridshed.core.region.proto.TopologyRecord;
 import io.gridshed.core.results.ResultVersionChains;
 import io.gridshed.replication.ReplicatedLog;
 import io.gridshed.server.RunningNode;
@@ -46,6 +47,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** One node of the center: its replica of the log, the loops that reconcile the regions, and the operator API. */
@@ -139,8 +141,13 @@ public final class CenterNode {
         Map<String, ReplicatedLog> logs = Map.of(LogKind.CENTER.getLogName(), log);
         routes.add(new ConnectorService(context, replica, links).createRoute());
         routes.addAll(new TopologyService(context, settings, replica).createRoutes());
-        closer.register(TopologyFollower.startFollower(
-                context, () -> replica.readState(state -> state.getPolicies().getTopology()), logs)::close);
+        Supplier<TopologyRecord> getTopology =
+                () -> replica.readState(state -> state.getPolicies().getTopology());
+        closer.register(TopologyFollower.startFollower(context, getTopology, logs)::close);
+        // Requests take their regions from the configuration, which therefore must not lag behind the state.
+        Runnable adoptTopology = () -> TopologyFollower.adoptTopology(context, getTopology.get());
+        stateMachine.setTopologyListener(adoptTopology);
+        adoptTopology.run();
         return new RunningNode.OperatorApi(
                 routes, logs, services.audit()::recordAction, services.tokens()::isTokenRevoked);
     }

@@ -38,6 +38,7 @@ public final class CenterStateMachine implements StateMachine {
     private final TimedWaiter waiter;
     private final RecordStorage storage;
     private CenterState state;
+    private volatile Runnable topologyListener = () -> {};
 
     public CenterStateMachine(ResultVersionChains resultVersions) {
         this(resultVersions, TimedWaiter.SYSTEM, RecordStorage.IN_MEMORY);
@@ -53,10 +54,14 @@ public final class CenterStateMachine implements StateMachine {
     @Override
     public byte[] applyEntry(long index, byte[] entry) {
         CenterEntry parsed = parseMessage(CenterEntry.parser(), entry, "The center entry at index=" + index);
-        return readState(current -> {
+        byte[] result = readState(current -> {
             changed.signalAll();
             return current.applyEntry(parsed);
         });
+        if (parsed.getRequest().hasPutTopology()) {
+            topologyListener.run();
+        }
+        return result;
     }
 
     @Override
@@ -85,7 +90,13 @@ public final class CenterStateMachine implements StateMachine {
             state = restored;
             return restored;
         });
+        topologyListener.run();
         signalChange();
+    }
+
+    /** @param listener runs on the apply thread without the lock, before a barrier can cover a new topology. It must not throw. */
+    public void setTopologyListener(Runnable listener) {
+        topologyListener = listener;
     }
 
     /** See {@link CenterState#recoverFromCells}. No log may be driving this instance. */

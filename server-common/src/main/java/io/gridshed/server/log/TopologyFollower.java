@@ -47,6 +47,18 @@ public final class TopologyFollower {
         return follower.tasks;
     }
 
+    /** Gives the node's configuration the topology of {@code record} at once. After a failure, the follower's task repeats that. */
+    public static void adoptTopology(NodeContext context, TopologyRecord record) {
+        try {
+            if (record.getVersion() > context.config().topologyVersion()) {
+                context.liveConfig()
+                        .applyTopology(LoggedTopology.parseRecord(record).topology(), context.node());
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.error("Cannot adopt topology_version={}", record.getVersion(), e);
+        }
+    }
+
     private void applyTopology() throws IOException {
         TopologyRecord record = getRecord.get();
         if (record.getVersion() > version) {
